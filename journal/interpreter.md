@@ -81,7 +81,7 @@ JSON's keys are strings, which would turn `{1: 0.5}` into `{"1": 0.5}`, so such 
 
 ## String ids that a program names
 
-`vertex.id in {"a", "b"}` [found nothing](bugs/a-string-id-was-in-no-set-of-strings.md). These options were weighed, and only the last was built.
+`vertex.id in {"a", "b"}` [found nothing](bugs/a-string-id-was-in-no-set-of-strings.md). These options were weighed, and only the last was built. [Real strings](real-string-ids.md) have since replaced it.
 
 | Option | Why not |
 |---|---|
@@ -123,4 +123,3 @@ The command now spells a bucket's URL for the package. Three repeats stay. `tabl
 ## What is left
 
 A program is still interpreted if it joins or slices lists, combines messages that have one, or lists the edges of a graph that it declares undirected.
-An attempt that is interrupted still finishes its present partition, which may take an interpreter a minute where compiled code took a second.

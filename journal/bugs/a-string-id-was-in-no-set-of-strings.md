@@ -1,18 +1,15 @@
 # A string id was in no set of strings
 
-**Harm:** wrong answer. **Status:** fixed for the strings that a program holds, and open for those that a call makes or reads. **Found by:** a review of [an earlier fix](a-string-ids-number-passed-for-its-text.md).
+**Harm:** wrong answer. **Status:** fixed. **Found by:** a review of [an earlier fix](a-string-ids-number-passed-for-its-text.md), and then testers of the interpreter and of daily use.
 
-**How it showed.** On a graph of string ids, `vertex.id in {"a", "b"}` was never true, and the job was done. So it was with a dictionary, an intersection of sets, and `edge.target == "a"`.
+**How it showed.** On a graph of string ids, `vertex.id in {"a", "b"}` was never true, and the job was done. After a first fix, that was still so for strings that a call made or read, for a dictionary's `keys()`,
+and for all binary ids. `if not parent` was true for the first id, `json.dumps` wrote numbers that named other vertices, and a bare `Sum(Counter)` reported `#0`.
 
-**Cause.** A program sees a number for each string, since no worker has all the strings. A set compares hashes, so the number had no occasion to refuse.
+**Cause.** An interpreted program saw a subclass of `int` for each string, since no worker had all the strings. A set compares hashes, so the number had no occasion to refuse.
+The first fix looked up the strings that the program held, and no search of a program finds them all.
 
-**Fix.** The interpreter collects the strings in the program's code, constants and parameters, and the engine looks them up beside those of the options. A vertex that one of them names is given to the program as that string,
-and so has its hash. It is no number, so that no second form of it can reach a set. Any other id equals none of those strings, which is right. [The journal](../interpreter.md#string-ids-that-a-program-names) has the other options.
+**Fix.** Every worker of an interpreted job gathers all the strings, and the program has plain `str` or `bytes`. [The journal](../real-string-ids.md) has the design.
 
-**What is open.** A string that a call makes, as by `split` or a format, or that it reads from a file, was not looked up. Comparing `vertex.id` with it is an error, and so is `vertex.id in names` for a variable that has a set or a dictionary of such strings.
-Any other search among them still finds nothing, such as one for an edge's target, by `get`, or in a set that has no name.
-Make the set outside the function, or pass it as a parameter.
+**Test.** `test_interpreted_ids.py`, and the oracle's cases of strings and bytes. `test_an_attempt_that_only_writes_has_the_strings` and `test_workers_that_come_and_go_all_have_the_strings` cover recoveries.
 
-**Test.** `test_named_ids.py`. `test_a_string_id_is_found_among_strings_that_a_call_has_made` is expected to fail.
-
-**Cost.** A program that computes with the numbers of string ids fails, with the remedy, if it happens to hold a vertex's string. Each interpreter walks the program's constants a few times more at the start. That was not measured.
+**Cost.** Each worker holds all strings, and a job fails before its first superstep if they do not fit. A program that computed with the numbers fails, or gets what Python gives for a string. The journal has the times.

@@ -1,14 +1,15 @@
 # The number of a string id passed for its text
 
-**Harm:** wrong answer. **Status:** fixed for text that is made of an id, and for comparing `vertex.id` with a string. **Found by:** a newcomer's programs.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** a newcomer's programs, and for the default of `source` a tester of Python programs.
 
-**How it showed.** On a graph of string ids, `str(vertex.id)` gave `"3"`, and `vertex.id == "a"` was never true.
+**How it showed.** On a graph of string ids, `str(vertex.id)` gave `"3"`. After a first fix, arithmetic and NumPy's arrays still gave plain numbers. In compiled code, `bool(vertex.id)` was false for the first string,
+and `int(vertex.id)` was its place. A `VertexId` that was never set was written as the first string, and `source=1` as a default began a search at the second.
 
-**Cause.** Programs see a number for each string, since no worker has all the strings. A compiled program cannot use text at all, but an interpreted one can.
+**Cause.** The engine has a number for each string, and programs computed with it.
 
-**Fix.** The interpreter gives such ids as a subclass of `int` that raises for both, with the line. Within `print`, `logging`, `raise` or `assert` one is shown as `#3`.
-[Looking an id up in a set of strings](a-string-id-was-in-no-set-of-strings.md) needed another fix, because Python then calls only its hash. Arithmetic and NumPy's arrays give plain numbers.
+**Fix.** [An interpreted program has the strings](a-string-id-was-in-no-set-of-strings.md). The compiler first tries a type of ids that can only be kept, sent, compared and used as keys.
+A program that needs more is interpreted on string ids. An unset id is the empty string in both, and a default that is a number is refused.
 
-**Test.** `test_the_number_of_a_string_id_does_not_pass_for_its_text`.
+**Test.** `test_compiled_ids.py`.
 
-**Cost.** An interpreted program on string ids makes an object for each id that it reads. That was not measured.
+**Cost.** A program that takes ids for numbers is compiled a second time, and is interpreted on strings. [The journal](../real-string-ids.md) has the times.

@@ -13,7 +13,6 @@ from .errors import UsageError
 from .folds import Fold, Max, Min, Sum
 from .layout import FLOAT, ID, INT, WORDS, Layout, VertexId, Word
 from .source import CompileError, Place
-from .string_ids import id_of
 
 Function = Callable[..., Any]
 COMBINERS: dict[Any, Callable[[Any], Fold[Any]]] = {sum: Sum, min: Min, max: Max}
@@ -21,6 +20,11 @@ NUMBERED = "source", "personalise"
 """Among string ids, a parameter of these names is a vertex even if it is declared as an int."""
 ABSENT = {FLOAT: math.nan, INT: INT.least}
 """What the executor passes for a parameter that is None."""
+
+
+def as_option(id: Any) -> Any:
+    """An option has a binary id in hexadecimal."""
+    return id.hex() if isinstance(id, bytes) else id
 
 
 class AscendingIds(frozenset[Any]):
@@ -69,9 +73,11 @@ class Parameter:
             return None
         values = values_of(self.name, given) if self.is_set else [given]
         try:
-            # Only the engine knows the number that stands for a string id.
             values = [
-                it if self.word is ID and isinstance(it, str) else self.word.convert(it) for it in values
+                as_option(it)
+                if self.is_vertex_among_strings() and isinstance(it, str | bytes)
+                else self.word.convert(it)
+                for it in values
             ]
         except (TypeError, OverflowError) as error:
             raise UsageError(f"`{self.name}`: {error}") from None
@@ -82,16 +88,10 @@ class Parameter:
     def is_vertex_among_strings(self) -> bool:
         return self.word is ID or self.word is INT and self.name in NUMBERED
 
-    def among_strings(self, given: Any) -> Any:
-        """Gives the argument as a call sees it, once it has numbers for its ids."""
-        if given is None or not self.is_vertex_among_strings():
-            return given
-        return AscendingIds(map(id_of, given)) if self.is_set else id_of(given)
-
 
 @dataclass(frozen=True)
 class ObjectParameter:
-    """A parameter of any other type. The function receives the caller's object, with numbers for its ids."""
+    """A parameter of any other type. The function receives the caller's object, with the graph's ids."""
 
     name: str
     datatype: DataType
@@ -104,17 +104,14 @@ class ObjectParameter:
         except (TypeError, OverflowError) as error:
             raise UsageError(f"`{self.name}`: {error}") from None
 
-    def among_strings(self, given: Any) -> Any:
-        """Gives the argument as a call sees it, once it has numbers for its ids."""
-        return self.datatype.convert(given) if self.ids_in(given) else given
-
     def ids_in(self, given: Any) -> list[Any]:
+        """Gives them as an option has them."""
         ids: list[Any] = []
         if given is not None and self.datatype.has_ids():
             self.datatype.renamed(self._pack(given), ids.append)
-        return ids
+        return [*map(as_option, ids)]
 
-    def with_ids(self, given: Any, ids: list[int]) -> Any:
+    def with_ids(self, given: Any, ids: list[Any]) -> Any:
         """Puts `ids` in the place of those that `ids_in` gives."""
         unused, of = iter(ids), self.datatype
         return of.unpack(of.renamed(self._pack(given), lambda _: next(unused))) if ids else given

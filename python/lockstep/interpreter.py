@@ -13,21 +13,26 @@ import signal
 import sys
 import time
 import traceback
+from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 from . import shipping
-from .calls import Aggregate, Runner
-from .datatypes import MARSHAL_VERSION, Plain, first_plain
+from .calls import Aggregate, Call, Runner
+from .datatypes import MARSHAL_VERSION, FixedArray, Kept, Plain, first_plain
 from .description import arguments_of, describe
 from .errors import UsageError
-from .layout import ids_of_graph
+from .layout import ID_WORDS, ids_of_graph
 from .source import Place
-from .string_ids import seeing
 from .surroundings import DEPENDS_ON_WORKERS
 
-INTERFACE = "3"
+INTERFACE = "4"
+REPLY_BYTES = 1 << 20
+"""A batch ends once its actions have this many bytes, and the engine sends the rest of its calls again."""
+MOST_UNWRITTEN_ACTIONS = 1 << 14
+"""Actions that hold only numbers are written so many at a time, which is quicker than those of each call."""
+LIST_HEAD_BYTES = len(marshal.dumps([], MARSHAL_VERSION))
 INSPECTION_SHARE = 1 / 32
 """Looking for changed constants takes at most this share of the time."""
 MOST_ERROR_CHARACTERS = 4000
@@ -41,6 +46,7 @@ class Interpreter:
     runner: Runner
 
     def __init__(self, cursor: memoryview) -> None:
+        """The engine sets the second word of the `cursor` to end a batch."""
         self.cursor, self.ids = cursor, ExitStack()
         self.fingerprints: list[tuple[str, bytes]] | None = None
         self.next_inspection = 0.0
@@ -51,27 +57,47 @@ class Interpreter:
         self.shipment = shipping.receive(code)
         return json.dumps(describe(self.shipment))
 
-    def configure(self, options: tuple[Any, ...]) -> tuple[Plain, list[Plain], list[str]]:
-        """Gives what a value starts as, the aggregators' identities, and the strings that may be ids."""
-        is_signed, has_string_ids, is_graph_loaded, given, numbers = options
-        program = self.shipment.program
+    def configure(self, options: tuple[Any, ...]) -> tuple[Plain, list[Plain]]:
+        """Gives what a value starts as, and the aggregators' identities."""
+        (name_of_ids, given), program = options, self.shipment.program
         self.inspect()
         self.ids.close()
-        # Until then an id may be of either kind.
-        if is_graph_loaded:
-            self.ids.enter_context(ids_of_graph(signed=is_signed))
-        arguments = arguments_of(self.shipment, given, has_string_ids=has_string_ids)
-        self.runner = runner = Runner(program, arguments, dict(numbers) if has_string_ids else None)
-        self.ids.enter_context(seeing(runner.string_ids))
+        self.ids.enter_context(ids_of_graph(ID_WORDS[name_of_ids]))
+        self.runner = runner = Runner(program, arguments_of(self.shipment, given))
         runner.cursor, self.fingerprints = self.cursor, None
         runner.check()
-        identities = [fold.datatype.pack(fold.identity) for fold in runner.folds]
-        strings = [*runner.string_ids.held] if runner.string_ids else []
-        return first_plain(program.value_type), identities, strings
+        return first_plain(program.value_type), [fold.datatype.pack(fold.identity) for fold in runner.folds]
 
-    def compute(self, *arguments: Any) -> tuple[Aggregate, list[Plain]]:
-        actions, aggregate = self._watched(self.runner.compute, arguments)
-        return aggregate, actions
+    def compute(
+        self, superstep: int, vertex_count: int, aggregated: Aggregate, calls: list[Call]
+    ) -> tuple[Aggregate, int, bytearray]:
+        """Gives the aggregate of the first so many calls, their number, and the data of their actions."""
+        runner, cursor, written, count = self.runner, self.cursor, bytearray(), len(calls)
+        types = [*runner.program.value_type.walk(), *runner.program.message_type.walk()]
+        most_unwritten = (
+            0 if any(isinstance(it, Kept | FixedArray) for it in types) else MOST_UNWRITTEN_ACTIONS
+        )
+
+        def write(actions: list[Plain]) -> None:
+            written.extend(memoryview(marshal.dumps(actions, MARSHAL_VERSION))[LIST_HEAD_BYTES:])
+            actions.clear()
+
+        def until_ended() -> Iterator[Call]:
+            nonlocal count
+            actions = runner.actions
+            for call in calls:
+                yield call
+                if len(actions) > most_unwritten or cursor[1]:
+                    write(actions)
+                    if len(written) >= REPLY_BYTES or cursor[1]:
+                        count = cursor[0] + 1
+                        return
+
+        actions, aggregate = self._watched(
+            runner.compute, (superstep, vertex_count, aggregated, until_ended())
+        )
+        write(actions)
+        return aggregate, count, written
 
     def master(self, *arguments: Any) -> Any:
         self.ended_superstep = arguments[0]
@@ -172,7 +198,7 @@ def serve(interface: str) -> None:
         sys.exit("its lockstep-graph has another version than the `lockstep` command; install the same")
     # The worker decides what Ctrl-C means.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    interpreter = Interpreter(memoryview(mmap.mmap(1, 8)).cast("q"))
+    interpreter = Interpreter(memoryview(mmap.mmap(1, 16)).cast("q"))
     with open(os.dup(0), "rb") as requests, open(os.dup(0), "wb") as replies, open(os.devnull) as nothing:
         os.dup2(nothing.fileno(), 0)
         os.dup2(2, 1)

@@ -32,8 +32,8 @@ def always_compile(request, monkeypatch):
     """A test of the compiler would otherwise pass without it, once it refused the test's program."""
     from lockstep import building
 
-    def build(program, mode, arguments, build=building.build):
-        return build(program, "always" if mode == "auto" else mode, arguments)
+    def build(program, mode, arguments, build=building.build, **ids):
+        return build(program, "always" if mode == "auto" else mode, arguments, **ids)
 
     if not request.node.get_closest_marker("interpreted"):
         monkeypatch.setattr(building, "build", build)

@@ -68,12 +68,13 @@ def test_an_aggregator_that_was_given_nothing_names_no_vertex(cluster):
 
     def choose(master):
         if master.superstep < 2:
-            master.broadcast(chosen, master.aggregated(unset))
+            master.aggregated(unset)
+            master.broadcast(chosen, master.aggregated(first))
 
     @program(master=choose)
     def only_the_first(vertex: Vertex[int, int], messages):
         vertex.aggregated(nobody)
-        if vertex.id == 0:
+        if vertex.out_degree:
             vertex.aggregate(first, vertex.id)
         if vertex.superstep == 4:
             vertex.vote_to_halt()

@@ -36,37 +36,50 @@ def join(own: Seen, of_group: Seen) -> Seen:
     return Seen(own.digest - of_group.digest, of_group.group, own.degrees + of_group.degrees)
 
 
-@program(expand=join)
-def restless(vertex: Vertex[Seen, int], messages: Messages[int]) -> None:
-    digest = vertex.value.digest + vertex.vertex_count + sum(messages)
-    for edge in vertex.edges:
-        digest = (digest * 31 + edge.target + int(edge.weight)) % 1_000_003
-    vertex.value = Seen(digest, vertex.id, vertex.value.degrees + vertex.in_degree)
-    vertex.vote_to_halt()
-    if vertex.superstep < 4:
-        vertex.send_to_neighbours(digest % 100)
+def restless_by(number_of: Any) -> Any:
+    @program(expand=join)
+    def restless(vertex: Vertex[Seen, int], messages: Messages[int]) -> None:
+        digest = vertex.value.digest + vertex.vertex_count + sum(messages)
         for edge in vertex.edges:
-            if vertex.random() < 0.1:
-                vertex.remove_edges(edge.target)
-            if vertex.random() < 0.05:
-                vertex.contract_with(edge.target)
-        for back in vertex.in_edges:
-            if vertex.random() < 0.1:
-                vertex.add_edge(back.source, back.weight + 1)
-                vertex.add_edge(back.source)
-        if vertex.random() < 0.02:
-            vertex.remove()
+            digest = (digest * 31 + number_of(edge.target, vertex.id) + int(edge.weight)) % 1_000_003
+        vertex.value = Seen(digest, vertex.id, vertex.value.degrees + vertex.in_degree)
+        vertex.vote_to_halt()
+        if vertex.superstep < 4:
+            vertex.send_to_neighbours(digest % 100)
+            for edge in vertex.edges:
+                if vertex.random() < 0.1:
+                    vertex.remove_edges(edge.target)
+                if vertex.random() < 0.05:
+                    vertex.contract_with(edge.target)
+            for back in vertex.in_edges:
+                if vertex.random() < 0.1:
+                    vertex.add_edge(back.source, back.weight + 1)
+                    vertex.add_edge(back.source)
+            if vertex.random() < 0.02:
+                vertex.remove()
+
+    return restless
 
 
-@pytest.mark.parametrize(("ids", "merge"), [("numbers", None), ("negative", sum), ("strings", max)])
-def test_every_kind_of_change_is_the_same_compiled_and_not(cluster: Connection, ids: str, merge: Any) -> None:
-    name, changing = NAMES[ids], dataclasses.replace(restless, parallel_edges=merge)
+@pytest.mark.parametrize(
+    ("ids", "merge", "number_of", "mode"),
+    [
+        ("numbers", None, lambda id, _: id, "always"),
+        ("negative", sum, lambda id, _: id, "always"),
+        ("strings", max, lambda id, own: (id < own) + 2 * (id == own), "always"),
+        ("strings", max, lambda id, _: int(id[1:]), "never"),
+    ],
+)
+def test_every_kind_of_change_is_the_same_compiled_and_not(
+    cluster: Connection, ids: str, merge: Any, number_of: Any, mode: str
+) -> None:
+    name, changing = NAMES[ids], dataclasses.replace(restless_by(number_of), parallel_edges=merge)
     pairs = nx.gnm_random_graph(300, 1200, seed=3, directed=True).edges
     edges = [(name(a), name(b), (a + b) % 5) for a, b in pairs]
     plain = changing.run_uncompiled(edges)
     assert 20 < len({it.group for it in plain.values()}) < 200
     expected = {vertex: it._asdict() | {"degrees": list(it.degrees)} for vertex, it in plain.items()}
-    assert cluster.run(changing, edges, checkpoint_every=1).to_dict() == expected
+    assert cluster.run(changing, edges, checkpoint_every=1, compile=mode).to_dict() == expected
 
 
 class Size(NamedTuple):

@@ -490,40 +490,6 @@ def test_a_change_to_a_copy_that_the_vertex_gives_is_refused(cluster):
         cluster.run(changing, CHAIN)
 
 
-def test_the_number_of_a_string_id_does_not_pass_for_its_text(cluster, capsys):
-    @program()
-    def naming(v: Vertex[VertexId, VertexId], messages, use):
-        if v.superstep == 0:
-            v.value = v.id
-            v.send_to_neighbours(v.id)
-        else:
-            use(v, messages[0])
-        v.vote_to_halt()
-
-    for use in [
-        lambda v, sender: str(v.id).startswith("a"),
-        lambda v, sender: f"{sender}",
-        lambda v, sender: str(v.value),
-        lambda v, sender: [str(edge.target) for edge in v.edges],
-        lambda v, sender: v.id == "A".lower(),
-    ]:
-        with pytest.raises(JobError, match=f"sees a number for each.*line {use.__code__.co_firstlineno}"):
-            cluster.run(naming, [("a", "b"), ("b", "a")], use=use)
-        with pytest.raises(TypeError, match="sees a number for each"):
-            print(naming.run_uncompiled([("a", "b"), ("b", "a")], use=use))
-
-    def show(v, sender):
-        print(
-            v.id,
-            f"heard {sender}",
-        )
-        logging.warning("from %s", sender)
-
-    assert cluster.run(naming, [("a", "b")], use=show).to_dict() == {"a": "a", "b": "b"}
-    lines = "#1 heard #0", "WARNING:root:from #0"
-    assert capsys.readouterr().out.splitlines() == [f"superstep 1, vertex #1: {it}" for it in lines]
-
-
 @functools.cache
 def fibonacci(nth):
     return nth if nth < 2 else fibonacci(nth - 1) + fibonacci(nth - 2)
@@ -681,7 +647,7 @@ def test_a_result_has_each_supersteps_aggregators_with_string_ids(cluster):
 
     @program()
     def count(v: Vertex[int, int], messages):
-        if v.superstep == v.id:
+        if v.superstep == "ab".index(v.id):
             v.aggregate(best, (7, v.id))
             v.aggregate(visits, {v.id: 2})
             v.vote_to_halt()

@@ -20,7 +20,7 @@ import pytest
 
 from lockstep import CompileError, Vertex, VertexId, program
 from lockstep.compile import functions
-from lockstep.layout import ids_of_graph
+from lockstep.layout import UNSIGNED_ID, ids_of_graph
 
 INTEGERS = [0, 1, -1, 2, -7, 3, 2**53 + 1, 2**63 - 1, -(2**63)]
 IDS = [0, 5, 2**53 + 1, 2**63, 2**64 - 1]
@@ -73,7 +73,7 @@ def compiled(function, folder):
     def call_plain(case):
         try:
             # A library takes ids for unsigned until an executor tells it otherwise.
-            with ids_of_graph(signed=False):
+            with ids_of_graph(UNSIGNED_ID):
                 return carrier.message_type.convert(function(case, 1.0))
         except Exception as error:
             return f"{type(error).__name__}: {error}"

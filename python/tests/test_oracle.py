@@ -20,6 +20,8 @@ FIRST_SEED = int(os.environ.get("LOCKSTEP_SEED", 0))
 IDS = {
     "numbers": lambda nth: 2**63 + 7 * nth if nth % 2 else nth,
     "signed": lambda nth: nth - 5,
+    "strings": lambda nth: f"{nth * 7}é"[: 2 + nth % 2],
+    "bytes": lambda nth: bytes([nth * 23]) * (1 + nth % 2),
 }
 LAST_SUPERSTEP = 4
 

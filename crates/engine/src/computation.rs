@@ -11,12 +11,15 @@ use lockstep_program::{
 use lockstep_protocol::{CheckpointId, CodeKind, JobSpec, Layout, Position, Span, Summary};
 
 use crate::{
-    Compression, GraphLoader, InitialValues, Links, Plan, ReadPieces, ReplayLog, Result, Spent, Spill,
-    WritePieces,
+    AttemptContext, Compression, GraphLoader, InitialValues, Links, Plan, ReadPieces, ReplayLog, Result,
+    Spent, Spill, WritePieces,
 };
 
 pub trait AnyProgram: Send + Sync {
     fn program_info(&self) -> ProgramInfo;
+
+    /// An interpreted program is given this before it starts, and `None` once the attempt is over.
+    fn set_context(&self, _context: Option<AttemptContext>) {}
 
     /// A computation at the start of superstep 0.
     fn start(self: Arc<Self>, plan: Arc<Plan>, settings: Settings) -> Result<Box<dyn Computation>>;
@@ -44,7 +47,6 @@ pub struct ProgramInfo {
     pub id_columns: Vec<&'static str>,
     pub id_aggregators: Vec<&'static str>,
     pub required_vertices: Vec<VertexId>,
-    pub held_strings: Vec<String>,
     pub supersteps: Option<u64>,
     pub lumps_sinks_until: u64,
     /// The sizes of a value and of a message.
@@ -81,7 +83,6 @@ impl ProgramInfo {
             id_aggregators: Vec::new(),
             properties: Properties::default(),
             required_vertices: Vec::new(),
-            held_strings: Vec::new(),
             supersteps: None,
             lumps_sinks_until: 0,
             growth_by_seeds: None,

@@ -20,7 +20,6 @@ impl<P: Program> AnyProgram for P {
     fn program_info(&self) -> ProgramInfo {
         CallScope::Building.run(|| ProgramInfo {
             required_vertices: self.required_vertices(),
-            held_strings: self.held_strings(),
             columns: self.rows(&[], &P::Aggregator::identity()).columns,
             is_undirected: self.is_undirected(),
             id_columns: self.id_columns(),

@@ -10,6 +10,7 @@
 //! A program may also change its graph between strict supersteps (`change/`). After a loss, those may be replayed (`replay.rs`).
 //! Searches from many sources have a computation of their own (`routes/`).
 
+mod attempt_context;
 mod barrier;
 mod batching;
 mod bits;
@@ -48,6 +49,7 @@ mod strict;
 mod supersteps;
 mod weights;
 
+pub use attempt_context::{AllStrings, AttemptContext, EMPTY_STRING_ID};
 pub use barrier::Spent;
 pub use batching::Frames;
 pub use cache::{allowing_huge_pages, decline_huge_pages};

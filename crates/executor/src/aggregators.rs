@@ -3,7 +3,6 @@
 use lockstep_engine::{Plan, Result};
 use lockstep_net::Mesh;
 use lockstep_program::Json;
-use lockstep_program::host::unmarked_id;
 use lockstep_protocol::Summary;
 
 use crate::strings::strings_of;
@@ -11,44 +10,29 @@ use crate::strings::strings_of;
 /// The aggregators go into the log with the job's end. The 4,096 numbers of a Python program take up to 100 KiB.
 const MOST_REPORTED_KIB: usize = 256;
 
-/// Puts strings in place of the ids in the aggregators of these `names`. Unless their ids `are_marked`, they hold nothing else.
+/// Puts strings in place of the ids in the aggregators of these `names`. They hold nothing else.
 /// What is no vertex, such as the identity of a minimum, becomes null. All members call this together.
-pub fn spell(
-    summary: &mut Summary,
-    (names, are_marked): (&[&str], bool),
-    mesh: &Mesh,
-    plan: &Plan,
-) -> Result<()> {
+pub fn spell(summary: &mut Summary, names: &[&str], mesh: &Mesh, plan: &Plan) -> Result<()> {
     let of_ids = summary.aggregators.iter_mut().filter(|(name, _)| names.contains(&name.as_str()));
     let (mut values, reported): (Vec<_>, Vec<_>) = of_ids.map(|(_, it)| (it.to_json(), it)).unzip();
-    let id_in = |leaf: &Json| if are_marked { leaf.as_str().and_then(unmarked_id) } else { leaf.as_u64() };
     let mut ids = Vec::new();
-    values.iter_mut().for_each(|value| change_leaves(value, &mut |leaf| ids.extend(id_in(leaf))));
+    values.iter_mut().for_each(|value| change_leaves(value, &mut |leaf| ids.extend(leaf.as_u64())));
     let strings = strings_of(mesh, plan, ids)?;
     for (reported, mut value) in reported.into_iter().zip(values) {
-        change_leaves(&mut value, &mut |leaf| match id_in(leaf) {
+        change_leaves(&mut value, &mut |leaf| match leaf.as_u64() {
             Some(id) => *leaf = strings.get(&id).cloned().into(),
-            None if are_marked || leaf.is_string() => {}
+            None if leaf.is_string() => {}
             None => *leaf = Json::Null,
         });
         *reported = value.into();
     }
-    summary.string_aggregators = names.iter().map(|&name| name.to_owned()).collect();
     Ok(())
 }
 
-/// The keys of an object count as leaves.
 fn change_leaves(value: &mut Json, change: &mut dyn FnMut(&mut Json)) {
     match value {
         Json::Array(items) => items.iter_mut().for_each(|item| change_leaves(item, change)),
-        Json::Object(fields) => {
-            for (key, mut field) in std::mem::take(fields) {
-                let mut key = Json::from(key);
-                change(&mut key);
-                change_leaves(&mut field, change);
-                fields.insert(key.as_str().unwrap_or_default().to_owned(), field);
-            }
-        }
+        Json::Object(fields) => fields.values_mut().for_each(|field| change_leaves(field, change)),
         leaf => change(leaf),
     }
 }

@@ -13,12 +13,12 @@ use std::sync::Arc;
 use std::thread;
 
 use lockstep_engine::{
-    AnyProgram, Compression, Computation, Counts, Error, InitialValues, KeptPlan, Links, Plan, ProgramInfo,
-    ReplayLog, Result, Settings, Spill, Watched, settling_pays,
+    AnyProgram, AttemptContext, Compression, Computation, Counts, Error, InitialValues, KeptPlan, Links,
+    Plan, ProgramInfo, ReplayLog, Result, Settings, Spill, Watched, settling_pays,
 };
 use lockstep_program::{Parameters, Signedness};
 use lockstep_protocol::{
-    Activity, Engine, FailureReason, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Span,
+    Activity, Engine, FailureReason, Ids, JobSetup, Layout, MissingIds, ProgramSpec, Rank, Resources, Span,
     Staged, Summary,
 };
 use lockstep_recovery::Outcome;
@@ -39,7 +39,7 @@ use crate::routes::{Router, Started};
 use crate::save::{self, Segments};
 use crate::scratch::Warden;
 use crate::storage::open_store;
-use crate::strings::{self, Spellings};
+use crate::strings::{self, Gathering, Spellings};
 use crate::threads::unstarted;
 
 pub type BuildProgram<'a> = &'a dyn Fn(&ProgramSpec) -> Result<Watched<Arc<dyn AnyProgram>>>;
@@ -139,6 +139,7 @@ impl Executor {
         let mut planned = None;
         let outcome = self.perform_tasks(assignment, build, &mut planned);
         self.loader.forget_if_wrong(assignment, &outcome);
+        self.program.set_context(None);
         let plan = planned.and_then(|(plan, _)| Arc::into_inner(plan));
         // A failure of this member's own may be due to the plan or the log, or to the memory that they take.
         self.kept_plan = match outcome {
@@ -383,7 +384,10 @@ impl Executor {
             let room = self.budget.admit_contracted(assignment, self.loader.survey(), &plan)?;
             return Ok((Arc::new(plan), room));
         }
-        let mut room = self.budget.admit_planned(assignment, self.loader.survey(), &plan, compression)?;
+        let mut room = match self.job.spec.program.is_interpreted() {
+            true => self.admit_interpreted(assignment, &plan)?,
+            false => self.budget.admit_planned(assignment, self.loader.survey(), &plan, compression)?,
+        };
         room.message_bytes -= plan.share_memory(
             &assignment.mesh,
             self.program_info.message_bytes as usize,
@@ -392,17 +396,35 @@ impl Executor {
         Ok((Arc::new(plan), room))
     }
 
+    /// Admits the supersteps of an interpreted program, and gives it its context, with all string ids.
+    fn admit_interpreted(&mut self, assignment: &Assignment, plan: &Plan) -> Result<Room> {
+        let agree = || Gathering::agree(assignment, &self.budget, plan);
+        let gathering = self.has_string_ids().then(agree).transpose()?;
+        self.budget.all_string_bytes = gathering.map_or(0, |it| it.bytes);
+        let room = self.budget.admit_planned(assignment, self.loader.survey(), plan, self.compression());
+        let (room, strings) = match gathering {
+            Some(gathering) => (
+                room.map_err(|refusal| gathering.explain(assignment, refusal))?,
+                strings::gather(assignment, &self.budget, plan)?,
+            ),
+            None => (room?, Default::default()),
+        };
+        self.program
+            .set_context(Some(AttemptContext { interrupt: assignment.mesh.interrupt().clone(), strings }));
+        Ok(room)
+    }
+
     /// Builds the program again, now that the ids' signedness is known and the strings in its options have numbers.
     fn rebuild_program(&mut self, assignment: &Assignment, plan: &Plan, build: BuildProgram) -> Result<()> {
         let given = &self.job.spec.program;
-        let held = &self.program_info.held_strings;
-        let number_strings = || strings::number_parameters(&assignment.mesh, plan, given, held);
+        let are_binary = self.job.spec.input.ids == Ids::Binary;
+        let number_strings = || strings::number_parameters(&assignment.mesh, plan, given);
         let numbers = self.has_string_ids().then(number_strings).transpose()?;
         let with_numbers_raised_by = |step: u64| {
             let mut options = given.clone();
             if let Some(numbers) = &numbers {
                 let numbers = numbers.iter().map(|(string, number)| (string, number + step));
-                options.parameters = Parameters::with_string_ids(options.parameters, numbers);
+                options.parameters = Parameters::with_string_ids(options.parameters, are_binary, numbers);
             }
             let is_signed = plan.signedness == Signedness::Signed;
             options.parameters.insert(Parameters::SIGNED_IDS.into(), is_signed.to_string());
@@ -619,11 +641,16 @@ impl Executor {
         let join =
             |it: &AggregatorHistory| it.join(&assignment.mesh, &summary, computation.position().superstep);
         let mut history = history.map(join).transpose()?;
-        if self.has_string_ids() && !self.program_info.id_aggregators.is_empty() {
-            let of_ids = (&self.program_info.id_aggregators[..], self.job.spec.program.is_interpreted());
+        let (of_ids, is_interpreted) =
+            (&self.program_info.id_aggregators, self.job.spec.program.is_interpreted());
+        // An interpreted program's aggregators hold the strings themselves.
+        if self.has_string_ids() && !is_interpreted && !of_ids.is_empty() {
             for summary in history.iter_mut().chain([&mut summary]) {
                 aggregators::spell(summary, of_ids, &assignment.mesh, plan)?;
             }
+        }
+        if self.has_string_ids() || is_interpreted {
+            summary.string_aggregators = of_ids.iter().map(|&name| name.to_owned()).collect();
         }
         if let Some(history) = history.filter(|_| assignment.mesh.rank() == Rank(0)) {
             crate::member::remarks::change(|it| {

@@ -6,8 +6,9 @@
 //! its name, such as `lockstep_along_edge`. It may be called by many threads at once, and does not unwind by
 //! itself. A callback may unwind, as when a combiner raises, and so may an [`Allocate`]. The library has nothing to clean up, and lets that pass.
 //!
-//! The engine sets the word `lockstep_signed_ids` to 1 for a graph with a negative id. The library then reads every
-//! id as an `i64`, and `lockstep_signed_manifest` describes it instead. If the library has the word
+//! The engine sets the word `lockstep_signed_ids` to 1 for a graph with a negative id, and to 2 for one of strings. The library then
+//! reads every id as an `i64`, and `lockstep_signed_manifest` or `lockstep_string_manifest` describes it instead. The least `i64`
+//! stands for the empty string. A library that takes ids for numbers has no manifest for strings. If the library has the word
 //! `lockstep_allocate`, the engine sets it to an [`Allocate`].
 
 use std::ffi::{CStr, c_char};

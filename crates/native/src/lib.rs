@@ -24,7 +24,7 @@ mod words;
 
 pub use interpreted::{Interpreters, python, reason_to_interpret};
 pub use library::Library;
-pub use loaded::Loaded;
+pub use loaded::{Loaded, code_in};
 
 #[cfg(test)]
 mod tests;

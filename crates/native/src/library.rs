@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char};
 use std::path::Path;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use libloading::os::unix::{self as loader, RTLD_LOCAL, RTLD_NOW};
 use lockstep_program::{Parameters, Signedness, Usage};
@@ -18,12 +18,14 @@ use crate::{abi, arena};
 /// one job, so they find it here.
 pub(crate) static RUNNING: OnceLock<Library> = OnceLock::new();
 
+/// This is the place of their manifest.
+const STRING_IDS: u64 = 2;
+
 pub struct Library {
-    /// For unsigned ids and for signed ones. They differ only in the types and identities of ids.
-    manifests: [Manifest; 2],
-    /// The library's own word, which is 1 if ids are signed. It lasts as long as the handle.
-    signed_ids: &'static AtomicU64,
-    has_string_ids: AtomicBool,
+    /// For unsigned ids, signed ones and perhaps strings. They differ only in the types and identities of ids.
+    manifests: Vec<Manifest>,
+    /// The library's own word, which is the number of the manifest that applies. It lasts as long as the handle.
+    id_kind: &'static AtomicU64,
     /// Whether its functions take memory from the [arena](crate::arena).
     allocates: bool,
     pub(crate) compute: abi::Compute,
@@ -64,11 +66,7 @@ impl Library {
 
     #[inline]
     pub(crate) fn manifest(&self) -> &Manifest {
-        &self.manifests[usize::from(self.signed_ids.load(Relaxed) != 0)]
-    }
-
-    pub(crate) fn has_string_ids(&self) -> bool {
-        self.has_string_ids.load(Relaxed)
+        &self.manifests[self.id_kind.load(Relaxed) as usize]
     }
 
     /// Makes a `call` of one of the library's functions.
@@ -80,9 +78,12 @@ impl Library {
 
     /// This also tells the library how to read ids, so no other thread may be in the library meanwhile.
     pub(crate) fn arguments(&self, options: &mut Parameters) -> Result<Arguments, String> {
+        if options.has_string_ids() && self.manifests.len() <= STRING_IDS as usize {
+            return Err("it was not compiled for string ids; run it from its source".into());
+        }
+        self.id_kind.store(if options.has_string_ids() { STRING_IDS } else { 0 }, Relaxed);
         let mut arguments = Arguments::take(&self.manifest().parameters, options)?;
-        self.signed_ids.store((options.signedness() == Signedness::Signed).into(), Relaxed);
-        self.has_string_ids.store(options.has_string_ids(), Relaxed);
+        self.id_kind.fetch_max((options.signedness() == Signedness::Signed).into(), Relaxed);
         if let Some(refusal) = self.manifest().refusal.clone().filter(|_| options.is_graph_loaded()) {
             return Err(refusal);
         }
@@ -148,9 +149,11 @@ impl Library {
                 teleport: symbol(&handle, "teleport").ok(),
                 lumps_sinks_until: symbol(&handle, "lumps_sinks_until").ok(),
                 check: symbol(&handle, "check").ok(),
-                manifests: [manifest, parse("signed_manifest")?],
-                signed_ids: &*symbol::<*const AtomicU64>(&handle, "signed_ids")?,
-                has_string_ids: false.into(),
+                manifests: [manifest, parse("signed_manifest")?]
+                    .into_iter()
+                    .chain(parse("string_manifest"))
+                    .collect(),
+                id_kind: &*symbol::<*const AtomicU64>(&handle, "signed_ids")?,
                 _handle: handle,
             })
         }

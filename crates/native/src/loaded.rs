@@ -9,6 +9,23 @@ use crate::Library;
 use crate::interpreted::{Interpreters, reason_to_interpret};
 use crate::manifest::Declared;
 
+/// This follows a library that is only for numbers. `building.py` says what comes after it.
+const NOT_FOR_STRINGS: &[u8] = b"\0lockstep: not for string ids\0";
+
+/// Returns the part of a program's `file` that workers are to run.
+pub fn code_in(file: &[u8], has_string_ids: bool) -> Result<&[u8], String> {
+    let find = || file.windows(NOT_FOR_STRINGS.len()).position(|it| it == NOT_FOR_STRINGS);
+    let Some(end) = reason_to_interpret(file).is_none().then(find).flatten() else { return Ok(file) };
+    if !has_string_ids {
+        return Ok(&file[..end]);
+    }
+    let mut parts = file[end + NOT_FOR_STRINGS.len()..].splitn(2, |&byte| byte == b'\n');
+    let reason: String = parts.next().and_then(|line| serde_json::from_slice(line).ok()).unwrap_or_default();
+    parts.next().filter(|code| !code.is_empty()).ok_or_else(|| {
+        format!("it cannot run compiled: {reason}; declare each id a VertexId, or interpret it with --compile never")
+    })
+}
+
 pub enum Loaded {
     Compiled(Box<Library>),
     Interpreted(&'static Interpreters),

@@ -40,7 +40,7 @@ pub struct Manifest {
     /// Whether it draws random numbers.
     #[serde(default)]
     pub random: bool,
-    /// Why it cannot run on a graph whose ids have this signedness.
+    /// Why it cannot run on a graph with this kind of ids.
     pub refusal: Option<String>,
 }
 
@@ -88,8 +88,6 @@ pub struct Field {
     length: Option<Length>,
     /// Without it, the field follows the one before it.
     first_word: Option<usize>,
-    /// For an aggregator's ids, this word of the aggregate is 0 until the aggregator is given anything.
-    pub word_of_use: Option<usize>,
 }
 
 #[derive(Deserialize)]
@@ -134,10 +132,7 @@ impl Field {
     }
 
     fn words(fields: &[Field]) -> usize {
-        let ends = Field::places(fields).map(|(_, place)| place.end);
-        ends.chain(fields.iter().filter_map(|field| Some(field.word_of_use?.saturating_add(1))))
-            .max()
-            .unwrap_or(0)
+        Field::places(fields).map(|(_, place)| place.end).max().unwrap_or(0)
     }
 }
 

@@ -92,9 +92,7 @@ pub fn show_aggregators(aggregate: &[Word]) -> impl Iterator<Item = (String, Jso
     }
     let library = Library::running();
     Field::places(&library.manifest().aggregate).map(|(field, place)| {
-        // The identity of a maximum is 0, which is also the number of the first string. The greatest is no string's.
-        let is_nobody = library.has_string_ids() && field.word_of_use.is_some_and(|at| aggregate[at] == 0);
-        let words = aggregate[place].iter().map(|&word| if is_nobody { Word::MAX } else { word });
+        let words = aggregate[place].iter().copied();
         match field.number {
             Number::F64 => show(field, words.map(f64::from_bits)),
             Number::I64 => show(field, words.map(Word::cast_signed)),

@@ -9,7 +9,7 @@ pub enum CellType {
     Bool,
     Text,
     Bytes,
-    /// Its cell is a list of pieces of JSON, with a string id between each two.
+    /// Its cell is text.
     Json,
     /// The output has it in the input's type, if the program names its column among the
     /// [`id_columns`](crate::Program::id_columns).
@@ -56,7 +56,6 @@ impl CellType {
         match (self, cell) {
             (_, Cell::Null) => Json::Null,
             (CellType::Optional(inner), _) => inner.to_json(cell, id),
-            (CellType::Json, _) => cell.joined_json().into(),
             (_, Cell::F64(number)) => number.to_json(),
             (_, Cell::I64(number)) => (*number).into(),
             (_, Cell::Bool(flag)) => (*flag).into(),
@@ -83,16 +82,6 @@ impl CellType {
 impl Cell {
     pub fn parts(&self) -> &[Cell] {
         if let Cell::Parts(parts) = self { parts } else { &[] }
-    }
-
-    /// Returns the text of a [`CellType::Json`], once its ids have been replaced by their strings.
-    pub fn joined_json(&self) -> String {
-        let text = |(nth, part): (usize, &Cell)| match part {
-            Cell::Text(piece) if nth % 2 == 0 => piece.clone(),
-            Cell::Text(id) => Json::from(id.as_str()).to_string(),
-            _ => panic!("{part:?} is no part of JSON"),
-        };
-        self.parts().iter().enumerate().map(text).collect()
     }
 
     pub fn for_each_id(&self, visit: &mut dyn FnMut(VertexId)) {

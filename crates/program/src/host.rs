@@ -166,18 +166,6 @@ pub fn report_aggregators<P: Program>(program: &P, aggregate: &Aggregate<P>) -> 
     values.into_iter().enumerate().map(|(nth, value)| (aggregator_name(&names, nth), value)).collect()
 }
 
-/// Returns what stands for an id in the report of an aggregator that holds other data too, until its string is known.
-pub fn marked_id(id: crate::VertexId) -> Json {
-    format!("{ID_MARK}{id}").into()
-}
-
-/// Undoes [`marked_id`].
-pub fn unmarked_id(text: &str) -> Option<crate::VertexId> {
-    text.strip_prefix(ID_MARK)?.parse().ok()
-}
-
-const ID_MARK: &str = "\0id ";
-
 fn aggregator_name(names: &[&str], nth: usize) -> String {
     let Some(name) = names.get(nth) else { return format!("aggregator {nth}") };
     match names[..nth].iter().filter(|&earlier| earlier == name).count() {

@@ -10,6 +10,8 @@ use crate::{Signedness, VertexId, parse_id};
 const NUMBERED: [&str; 2] = ["source", "personalise"];
 /// No command line can spell a name that starts with `=`. An option of this name says that the ids are strings.
 const STRING_IDS: &str = "=string-ids";
+/// It has this value if they are binary.
+const BINARY: &str = "binary";
 /// An option whose name is this and a string gives that string's number.
 const NUMBER_OF: &str = "=number-of ";
 
@@ -23,6 +25,7 @@ pub struct Parameters {
     of_options: Option<Signedness>,
     /// If the ids are strings, the numbers of those in the options. It is empty until the graph is loaded.
     numbers: Option<BTreeMap<String, String>>,
+    has_binary_ids: bool,
 }
 
 /// What a program has made of its options. See [`Parameters::check`].
@@ -56,9 +59,10 @@ impl Parameters {
     #[doc(hidden)]
     pub fn with_string_ids<'a>(
         mut options: BTreeMap<String, String>,
+        are_binary: bool,
         numbers: impl IntoIterator<Item = (&'a String, u64)>,
     ) -> BTreeMap<String, String> {
-        options.insert(STRING_IDS.into(), String::new());
+        options.insert(STRING_IDS.into(), if are_binary { BINARY } else { "" }.into());
         options
             .extend(numbers.into_iter().map(|(id, number)| (format!("{NUMBER_OF}{id}"), number.to_string())));
         options
@@ -71,12 +75,19 @@ impl Parameters {
     ) -> Result<T, String> {
         let signedness = |flag| if flag == "true" { Signedness::Signed } else { Signedness::Unsigned };
         let of_graph = options.remove(Parameters::SIGNED_IDS).map(signedness);
+        let has_binary_ids = options.get(STRING_IDS).is_some_and(|kind| kind == BINARY);
         let numbers = options.remove(STRING_IDS).map(|_| {
             let numbered = options.extract_if(.., |name, _| name.starts_with(NUMBER_OF));
             numbered.map(|(name, number)| (name[NUMBER_OF.len()..].to_owned(), number)).collect()
         });
-        let mut parameters =
-            Parameters { left: options, usage: Usage::default(), of_graph, of_options: None, numbers };
+        let mut parameters = Parameters {
+            left: options,
+            usage: Usage::default(),
+            of_graph,
+            of_options: None,
+            numbers,
+            has_binary_ids,
+        };
         let taken = take(&mut parameters)?;
         match parameters.left.keys().next() {
             Some(name) => Err(format!("this program does not take --{name}")),
@@ -140,14 +151,18 @@ impl Parameters {
     }
 
     pub fn optional<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<Option<T>, String> {
-        let Some(mut text) = self.is_given(name).then(|| self.left.remove(name)).flatten() else {
-            return Ok(None);
-        };
+        let Some(mut text) = self.optional_text(name) else { return Ok(None) };
         if self.numbers.is_some() && NUMBERED.contains(&name) {
             let numbers = text.split('\0').map(|id| self.number_of(name, id));
             text = numbers.collect::<Result<Vec<_>, _>>()?.join(",");
         }
         text.parse().map(Some).map_err(|error| format!("--{name} {text}: {error}"))
+    }
+
+    /// Takes an option as it was given, even if that names string ids.
+    #[doc(hidden)]
+    pub fn optional_text(&mut self, name: &str) -> Option<String> {
+        self.is_given(name).then(|| self.left.remove(name)).flatten()
     }
 
     pub fn required<T: FromStr<Err: Display>>(&mut self, name: &str) -> Result<T, String> {
@@ -195,10 +210,16 @@ impl Parameters {
         self.numbers.is_some()
     }
 
-    /// The strings that have been found to be vertices, with their numbers.
+    /// Whether those strings are the hexadecimal of raw bytes.
     #[doc(hidden)]
-    pub fn string_numbers(&self) -> impl Iterator<Item = (&str, VertexId)> {
-        self.numbers.iter().flatten().filter_map(|(id, number)| Some((id.as_str(), number.parse().ok()?)))
+    pub fn has_binary_ids(&self) -> bool {
+        self.has_binary_ids
+    }
+
+    /// Returns the number of a string `id` in the [text](Self::optional_text) of the option `name`.
+    #[doc(hidden)]
+    pub fn string_id(&self, name: &str, id: &str) -> Result<VertexId, String> {
+        self.number_of(name, id)?.parse().map_err(|error| format!("--{name} {id}: {error}"))
     }
 
     /// Whether [`Self::signedness`] is final.

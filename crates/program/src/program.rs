@@ -90,6 +90,12 @@ pub trait Program: Sized + Send + Sync + 'static {
     #[doc(hidden)]
     fn begin_batch(&self) {}
 
+    /// See [`Self::BATCH_VERTICES`]. The first pass ends early if this says so, which it does not before the first call.
+    #[doc(hidden)]
+    fn is_batch_full(&self) -> bool {
+        false
+    }
+
     /// See [`Self::BATCH_VERTICES`]. If the engine has failed meanwhile, `compute` may not have been called for the vertex.
     #[doc(hidden)]
     fn conclude(&self, _vertex: &mut Vertex<Self>) {}
@@ -226,12 +232,6 @@ pub trait Program: Sized + Send + Sync + 'static {
 
     /// Ids that the options name. The job fails before its first superstep if one is no vertex.
     fn required_vertices(&self) -> Vec<VertexId> {
-        Vec::new()
-    }
-
-    /// Strings that it holds apart from its options. If the ids are strings, it is given the numbers of those that are vertices.
-    #[doc(hidden)]
-    fn held_strings(&self) -> Vec<String> {
         Vec::new()
     }
 

@@ -8,6 +8,7 @@ operation on data is first replaced by one of ours. From the top down:
 - `compiler`: hands each of the program's functions to numba, as often as its `facts` need.
 - `translate`, `syntax`: rewrite a function into operations, and refuse what has none.
 - `functions`, `containers`, `host`: the operations. `host` knows the executor's C interface.
+- `ids`: whether a program can do without the text of string ids.
 - `held`, `records`: a value that changes in place, and the words of any datum.
 - `arrays`, `collections`, `memory`, `prelude`: those on arrays, lists, sets and dictionaries.
 - `comparisons`, `scalars`, `arithmetic`: those on NumPy's numbers and on Python's.

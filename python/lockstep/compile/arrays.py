@@ -20,6 +20,7 @@ from numba.core import cgutils, types
 from ..layout import MAX_WORDS
 from . import arithmetic, memory, prelude, scalars
 from .emitter import NUMPY_CLASSES, Emitter, LastingRefusal, Operation, Refusal, Value
+from .ids import array_of_ids, id_from_word, number_of_id
 from .kinds import (
     AS_PLAIN,
     F64,
@@ -27,6 +28,7 @@ from .kinds import (
     FLOAT64,
     I64,
     I128,
+    ID,
     INT,
     INT64,
     NUMPY,
@@ -88,11 +90,19 @@ def item_of(emitter: Emitter, value: Value, nth: Any) -> Value:
     if not is_array(value):
         return value
     nth = nth if value.type.shape else I64(0)
-    return scalars.from_word(emitter, value.type.item, emitter.builder.load(address_of(emitter, value, nth)))
+    word = emitter.builder.load(address_of(emitter, value, nth))
+    return (
+        id_from_word(emitter, word)
+        if value.type.item == ID
+        else scalars.from_word(emitter, value.type.item, word)
+    )
 
 
 def put(emitter: Emitter, array: Value, nth: Any, item: Value) -> None:
-    number = cases(emitter, lambda it: convert(emitter, it, array.type.item), item)
+    if array.type.item == ID:
+        number = number_of_id(emitter, item)
+    else:
+        number = cases(emitter, lambda it: convert(emitter, it, array.type.item), item)
     emitter.builder.store(scalars.to_word(emitter, number), address_of(emitter, array, nth))
 
 
@@ -363,7 +373,13 @@ def solve(emitter: Emitter, matrix: Value, sides: Value) -> Value:
 # Making arrays.
 
 
+def new_for_ids(emitter: Emitter, shape: Shape) -> Value:
+    return Value(array_of_ids(emitter, shape), new(emitter, UINT64, shape).ir)
+
+
 def promoted(one: Scalar, other: Scalar) -> Scalar:
+    if ID in (one, other):
+        raise Refusal("expected a number, found VertexId")
     return NUMPY_CLASSES[numpy.promote_types(DTYPES[one], DTYPES[other]).type]
 
 
@@ -386,6 +402,11 @@ def of_parts(emitter: Emitter, *given: Value) -> Value:
     """Makes an array of numbers, or of vectors and tuples."""
     if not given:
         raise Refusal("an array has at least one item")
+    if given[0].type == ID:
+        array = new_for_ids(emitter, (len(given),))
+        for nth, id in enumerate(given):
+            put(emitter, array, I64(nth), id)
+        return array
     parts = [
         of_parts(emitter, *emitter.unpack(it))
         if isinstance(it.type, types.BaseTuple)
@@ -405,6 +426,8 @@ def stacked(emitter: Emitter, parts: list[Value], model: Value) -> Value:
         return expect_array(part, 1) if shape_of(part.type) else part
 
     parts = [cases(emitter, alike, part) for part in parts]
+    if any(getattr(part.type, "item", None) == ID for part in parts):
+        raise Refusal("arrays of ids cannot be stacked")
     tags = reduce(emitter.builder.or_, (tag_of(emitter, part) for part in parts))
     array = new_for(emitter, [part.type for part in parts], tags, (len(parts), *shape_of(model.type)))
 
@@ -435,6 +458,8 @@ def full(shape: Shape, emitter: Emitter, item: Value, /) -> Value:
     def of_kind(number: Value) -> Value:
         return build(emitter, shape, lambda _: scalars.expect_number(number))
 
+    if item.type == ID:
+        return assign(emitter, new_for_ids(emitter, shape), item)
     return cases(emitter, of_kind, as_numpy(emitter, item))
 
 

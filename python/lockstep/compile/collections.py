@@ -18,7 +18,7 @@ from . import memory
 from .arithmetic import as_float, as_int, binary
 from .comparisons import same_item
 from .emitter import Emitter, Refusal, Value
-from .kinds import BOOL, F64, I1, I64, I128, INT, WORDS, Numeric, describe, may_be_array
+from .kinds import BOOL, F64, I1, I64, I128, ID, INT, WORDS, Numeric, describe, may_be_array
 from .unions import as_number, plain
 
 Header = IntEnum("Header", "KEYS VALUES LENGTH CAPACITY TABLE", start=0)
@@ -125,7 +125,7 @@ def length(emitter: Emitter, of: Value) -> Value:
 def _can_be_held(of: Any) -> bool:
     if isinstance(of, types.BaseTuple):
         return all(map(_can_be_held, of))
-    return of == BOOL or isinstance(of, Numeric) and not may_be_array(of)
+    return of in (BOOL, ID) or isinstance(of, Numeric) and not may_be_array(of)
 
 
 def _as_numbers(emitter: Emitter, item: Value) -> Value:
@@ -218,6 +218,8 @@ def _hash(emitter: Emitter, key: Value) -> Any:
             bits = builder.add(
                 builder.mul(builder.xor(bits, builder.lshr(bits, I64(29))), I64(31)), _hash(emitter, field)
             )
+    elif key.type == ID:
+        bits = builder.trunc(key.ir, I64)
     elif key.type in (INT, BOOL):
         bits = builder.trunc(as_int(emitter, key), I64)
     else:

@@ -17,6 +17,7 @@ from .kinds import (
     FLOAT64,
     I1,
     I128,
+    ID,
     INT,
     INT64,
     NONE,
@@ -38,6 +39,8 @@ def comparison(symbol: str, emitter: Emitter, left: Value, right: Value) -> Valu
     if symbol == "==" and any(isinstance(it.type, types.Optional | types.NoneType) for it in (left, right)):
         return equal_or_both_none(emitter, left, right)
     left, right = emitter.present(left), emitter.present(right)
+    if left.type == right.type == ID:
+        return Value(BOOL, emitter.builder.icmp_signed(symbol, left.ir, right.ir))
     if isinstance(left.type, types.BaseTuple):
         return of_tuples(symbol, emitter, left, right)
     if may_be_numpy(left.type) or may_be_numpy(right.type):

@@ -21,7 +21,7 @@ from .translate import Translation
 
 
 class Compiler:
-    def __init__(self, program: Definition, known: Facts, met: Facts) -> None:
+    def __init__(self, program: Definition, known: Facts, met: Facts, *, has_opaque_ids: bool) -> None:
         # Code is only written out and never loaded here, so nothing depends on this process or its CPU.
         self.context = registry.cpu_target.target_context.with_aot_codegen("program").subtarget(
             enable_nrt=True
@@ -30,7 +30,8 @@ class Compiler:
         self.context.nrt = references.Counter(self.context)
         self.context.known, self.context.met = known, met
         self.context.operation_for = self.operation_for
-        self.context.subclassed = {}
+        self.context.subclassed, self.context.has_opaque_ids = {}, has_opaque_ids
+        self.context.arrays_of_ids = set()
         self.library = self.context.codegen().create_library("program")
         self.host = Host(program, self.operation_for)
         self.aggregator = self.host.aggregator

@@ -20,6 +20,7 @@ from .collections import WITH_VALUES, is_collection
 from .comparisons import compare, same_item
 from .emitter import Emitter, LastingRefusal, Operation, Refusal, Value
 from .host import EdgeList
+from .ids import number_of_id
 from .kinds import (
     BOOL,
     I1,
@@ -334,6 +335,7 @@ def contains(emitter: Emitter, wanted: Value, container: Value) -> Value:
             with builder.if_then(builder.not_(builder.load(is_found))):
                 builder.store(same_item(emitter, wanted, item), is_found)
         return Value(BOOL, builder.load(is_found))
+    wanted = number_of_id(emitter, wanted)
     if may_be_numpy(wanted.type):
         wanted = cases(emitter, lambda it: Value(INT, as_int(emitter, plain(emitter, it))), wanted)
     # A binary search for the last id that is not above the one wanted, a bit of its position at a time.

@@ -11,21 +11,21 @@ from llvmlite import ir
 from numba.core import cgutils, types
 
 from ..definition import ABSENT, Definition, Parameter
-from ..layout import Layout
+from ..layout import TEXT_ID, Layout
 from ..source import CompileError, Place
-from . import host, records, syntax
+from . import ids, records, syntax
 from .arithmetic import truth, unary
 from .compiler import Compiler
 from .emitter import FAILED, Emitter, Refusal, Value, begin_function
 from .facts import Facts
 from .host import Call
-from .kinds import F64, FLOAT, I64, NONE, TEXT, WORDS, Handle
+from .kinds import F64, FLOAT, I64, ID, INT, NONE, TEXT, WORDS, Handle
 from .manifest import manifest
 
 
 class EntryPoints:
-    def __init__(self, program: Definition, known: Facts, met: Facts) -> None:
-        self.program, self.compiler = program, Compiler(program, known, met)
+    def __init__(self, program: Definition, known: Facts, met: Facts, *, has_opaque_ids: bool) -> None:
+        self.program, self.compiler = program, Compiler(program, known, met, has_opaque_ids=has_opaque_ids)
         self.host = self.compiler.host
         self.module = self.compiler.context.create_module("entry points")
 
@@ -56,11 +56,13 @@ class EntryPoints:
             self.export("expand", program.expand, self.expand, WORDS, WORDS, WORDS)
         if program.priority:
             self.export("priority", program.priority, self.priority, WORDS, WORDS, WORDS)
-        for name, signed in ("lockstep_manifest", False), ("lockstep_signed_manifest", True):
-            text = bytearray(json.dumps(manifest(self.host, signed=signed)).encode() + b"\0")
-            symbol = ir.GlobalVariable(self.module, ir.ArrayType(TEXT.pointee, len(text)), name)
+        for name, word in ids.MANIFESTS.items():
+            if word is TEXT_ID and not self.compiler.context.has_opaque_ids:
+                continue
+            text = bytearray(json.dumps(manifest(self.host, word)).encode() + b"\0")
+            symbol = ir.GlobalVariable(self.module, ir.ArrayType(TEXT.pointee, len(text)), f"lockstep_{name}")
             symbol.initializer, symbol.global_constant = symbol.value_type(text), True
-        records.signed_ids_flag(self.module)
+        ids.signed_ids_flag(self.module)
         self.compiler.library.add_ir_module(self.module)
         return str(self.compiler.library.get_llvm_str())
 
@@ -155,8 +157,6 @@ class EntryPoints:
         for fold, first in self.host.aggregators.items():
             earlier, later = (records.word_at(emitter, words, first) for words in (into, item))
             self.host.merge(emitter, fold, earlier, later)
-            if host.notes_its_use(fold):
-                host.note_use(emitter, fold, earlier, records.read(emitter, later, fold.layout.size))
 
     def along_edge(self, emitter: Emitter, _parameters: Any, words: Any, weight: Any) -> None:
         message = records.load(emitter, self.program.message, words)
@@ -169,11 +169,10 @@ class EntryPoints:
 
     def priority(self, emitter: Emitter, _parameters: Any, words: Any, result: Any) -> None:
         message = records.load(emitter, self.program.message, words)
+        priority = self.call(emitter, self.program.priority, message)
+        # Only the order of priorities counts, so an id's number may serve.
         records.store(
-            emitter,
-            Layout(float),
-            self.call(emitter, self.program.priority, message),
-            result,
+            emitter, Layout(float), Value(INT, priority.ir) if priority.type == ID else priority, result
         )
 
 
@@ -181,6 +180,8 @@ def read_parameter(emitter: Emitter, parameter: Parameter, words: Any) -> Value:
     if parameter.is_set:
         return Value(Handle("set"), words)
     value = records.decode(emitter, parameter.word, bits := emitter.builder.load(words))
+    if parameter.is_vertex_among_strings():
+        value = Value(ids.type_of_ids(emitter), value.ir)
     if parameter.default is not None:
         return value
     absent = I64(parameter.word.bits(ABSENT[parameter.word]))

@@ -14,7 +14,8 @@ from .. import layout
 from ..layout import ArrayOf, Layout, ListOf, Word
 from . import arrays, collections, memory, records, references
 from .emitter import Emitter, Value
-from .kinds import FLOAT64, I1, I64, INT64, REFERENCE, UINT64, ArrayType, Origin
+from .ids import ids_are_signed
+from .kinds import FLOAT64, I1, I64, ID, INT64, REFERENCE, UINT64, ArrayType, Origin
 from .records import point, pointer, read, word_at, write
 from .unions import cases
 
@@ -121,6 +122,8 @@ class HeldValue:
 
     def _has_items(self, kind: ArrayOf, array: Value) -> Any:
         if kind.item is layout.ID:
-            is_signed = records.ids_are_signed(self.emitter)
+            if array.type.item == ID:
+                return I1(True)
+            is_signed = ids_are_signed(self.emitter)
             return self.builder.select(is_signed, I1(array.type.item == INT64), I1(array.type.item == UINT64))
         return I1(array.type.item == (FLOAT64 if kind.item is layout.FLOAT else INT64))

@@ -11,7 +11,7 @@ from numba.core import cgutils
 
 from .. import layout
 from ..definition import Definition
-from ..folds import ITEM_BY_ITEM, UNORDERED, Fold, Min, greatest, least
+from ..folds import ITEM_BY_ITEM, UNORDERED, Fold, greatest, least
 from ..layout import Layout
 from ..randomness import EMPTY_RANGE
 from ..vertex import SECOND_PASS, UNDECLARED_PROPERTIES, Edge, InEdge
@@ -19,6 +19,7 @@ from . import memory
 from .arithmetic import as_int
 from .emitter import Emitter, Operation, Refusal, Value
 from .held import HeldValue
+from .ids import check_identity, first_id
 from .kinds import (
     F64,
     FLOAT,
@@ -34,6 +35,7 @@ from .kinds import (
 from .records import (
     decode,
     encode,
+    fields_of,
     load,
     merge_items,
     point,
@@ -66,21 +68,6 @@ Stream = IntEnum("Stream", "CALL HAS_BEGUN", start=0)
 """The words behind `messages`. They are the library's own, and no part of the interface."""
 VOID = ir.VoidType()
 ZEROS = "0", "0.0", "False", "[]"
-
-
-def notes_its_use(fold: Fold[Any]) -> bool:
-    """Whether a word after its own says if it was given anything, since its identity may be a vertex's id."""
-    return any(kind.item is layout.ID for kind in fold.layout.kinds) and type(fold) is not Min
-
-
-def words_of_aggregator(fold: Fold[Any]) -> int:
-    return fold.layout.size + notes_its_use(fold)
-
-
-def note_use(emitter: Emitter, fold: Fold[Any], words: Any, is_used: Any) -> None:
-    if notes_its_use(fold):
-        note = word_at(emitter, words, fold.layout.size)
-        emitter.builder.store(emitter.builder.or_(emitter.builder.load(note), is_used), note)
 
 
 @dataclass(eq=False)
@@ -173,12 +160,13 @@ class Host:
 
     def aggregator(self, fold: Fold[Any], name: str) -> Value:
         self.aggregator_names.setdefault(fold, name)
-        self.aggregators.setdefault(fold, sum(map(words_of_aggregator, self.aggregators)))
+        self.aggregators.setdefault(fold, sum(it.layout.size for it in self.aggregators))
         return Value(Handle("aggregator", fold), WORDS(None))
 
     def merge(self, emitter: Emitter, fold: Fold[Any], into: Any, item: Any) -> None:
         if fold.merger is not fold.function:
             raise Refusal(f"{type(fold).__name__} defines its own merge; give that to Fold as its function")
+        check_identity(emitter, fold)
         if of_numbers := ITEM_BY_ITEM.get(fold.function):
             return merge_items(emitter, fold.layout, self.operation_for(of_numbers), into, item)
         earlier, later = load(emitter, fold.layout, into), load(emitter, fold.layout, item)
@@ -248,16 +236,20 @@ class Host:
             store(emitter, of, value, words)
 
     def start_value(self, emitter: Emitter, call: Any) -> None:
-        """Every vertex is called once in superstep 0, and its value then gets the record's defaults."""
-        of = self.program.value
-        if not self.defaults:
+        """Every vertex is called once in superstep 0, and its value then gets its defaults and unset ids."""
+        of, kinds = self.program.value, zip(self.program.value.names, self.program.value.kinds, strict=True)
+        ids = [name for name, kind in kinds if kind.item is layout.ID and kind is not of.last_list]
+        if not self.defaults and not ids:
             return
         with emitter.builder.if_then(cgutils.is_null(emitter.builder, read(emitter, call, Call.SUPERSTEP))):
-            zeros = zip(of.names, emitter.unpack(self.attribute(emitter, call, "value")), strict=True)
-            fields = [
-                emitter.constant(self.defaults[it]) if it in self.defaults else zero for it, zero in zeros
-            ]
-            self.set_value(emitter, call, emitter.pack(fields, of.record))
+            fields = dict(
+                zip(of.names, fields_of(emitter, of, self.attribute(emitter, call, "value")), strict=True)
+            )
+            fields |= {name: first_id(emitter) for name in ids}
+            fields |= {name: emitter.constant(default) for name, default in self.defaults.items()}
+            self.set_value(
+                emitter, call, emitter.pack(fields.values(), of.record) if of.record else fields["value"]
+            )
 
     @contextmanager
     def holding_value(self, emitter: Emitter, call: Any) -> Iterator[None]:
@@ -365,7 +357,6 @@ class Host:
     def aggregate(self, emitter: Emitter, call: Any, aggregator: Value, item: Value) -> None:
         fold, into = self.find(emitter, pointer(emitter, call, Call.AGGREGATE), aggregator)
         self.merge(emitter, fold, into, stored(emitter, fold.layout, item))
-        note_use(emitter, fold, into, I64(1))
 
     def aggregated(self, emitter: Emitter, call: Any, aggregator: Value) -> Value:
         fold, words = self.find(emitter, pointer(emitter, call, Call.AGGREGATED), aggregator)
@@ -377,7 +368,6 @@ class Host:
     def broadcast(self, emitter: Emitter, call: Any, aggregator: Value, item: Value) -> None:
         fold, words = self.find(emitter, pointer(emitter, call, Call.AGGREGATED), aggregator)
         store(emitter, fold.layout, item, words)
-        note_use(emitter, fold, words, I64(1))
 
     end_job = halt = vote_to_halt
 

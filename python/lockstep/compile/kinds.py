@@ -52,6 +52,13 @@ AS_PLAIN = {BOOL: BOOL, INT: INT, FLOAT: FLOAT, NUMPY_BOOL: BOOL, INT64: INT, UI
 KEPT_AS = {BOOL: I1, INT: I128, FLOAT: F64, NUMBER: ir.LiteralStructType([I1, I128, F64])}
 
 
+class OpaqueId(types.Type):
+    """A `VertexId` that is kept as an int is, but is no number. See `ids`."""
+
+
+ID = OpaqueId("VertexId")
+
+
 class Origin(Flag):
     """Where an array may come from, which decides what a write to it means."""
 
@@ -64,7 +71,7 @@ class Origin(Flag):
 
 
 class ArrayType(Numeric):
-    def __init__(self, item: Scalar, shape: Shape, origin: Origin = Origin.CALL) -> None:
+    def __init__(self, item: Any, shape: Shape, origin: Origin = Origin.CALL) -> None:
         super().__init__(f"Array[{', '.join([item.name.removeprefix('numpy.'), *map(str, shape)])}]")
         self.item, self.shape, self.origin = item, shape, origin
         self.size = math.prod(shape)
@@ -129,6 +136,8 @@ def union_of(*all: Any) -> Any:
     members = members - arrays | {ArrayType(it.item, it.shape, origin) for it in arrays}
     if len(members) == 1:
         return members.pop()
+    if any(it.item == ID for it in arrays):
+        return None
     return NUMBER if members == {INT, FLOAT} else OneOf(sorted(members, key=tag_for))
 
 
@@ -213,6 +222,7 @@ def _keep(kind: type, kept_as: Callable[[Any], ir.Type]) -> None:
 
 
 _keep(Scalar, lambda of: KEPT_AS[AS_PLAIN.get(of, of)])
+_keep(OpaqueId, lambda _: I128)
 _keep(ArrayType, lambda _: REFERENCE)
 _keep(OneOf, lambda of: of.kept_as)
 _keep(Range, lambda _: BOUNDS)

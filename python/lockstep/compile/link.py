@@ -22,6 +22,10 @@ class _LinkMap(ctypes.Structure):
     _fields_ = ("address", ctypes.c_void_p), ("path", ctypes.c_char_p)
 
 
+NOT_FOR_STRINGS = b"\0lockstep: not for string ids\0"
+"""This follows a library that is only for numbers. `building` says what comes after it."""
+
+
 def link(code: bytes, library: str | os.PathLike[str]) -> None:
     runtime = [os.fsdecode(_LinkMap.from_address(ctypes.CDLL(name)._handle).path) for name in RUNTIME]
     with tempfile.TemporaryDirectory() as folder:

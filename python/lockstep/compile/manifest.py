@@ -8,32 +8,33 @@ from typing import Any
 from .. import layout
 from ..definition import ABSENT, Definition, Parameter
 from ..folds import Broadcast, Fold, Max, Min, Sum
-from ..layout import MAX_WORDS
+from ..layout import MAX_WORDS, Word
 from ..source import CompileError, Place
 from . import syntax
-from .host import CHANGES, ON_IN_EDGES, VERSION, Callback, Host, notes_its_use, words_of_aggregator
+from .host import CHANGES, ON_IN_EDGES, VERSION, Callback, Host
+from .ids import constant_bits
 
 
-def manifest(host: Host, *, signed: bool) -> dict[str, Any]:
-    """Describes the program as it runs on a graph with or without a negative id."""
+def manifest(host: Host, ids: Word) -> dict[str, Any]:
+    """Describes the program as it runs on a graph with such `ids`."""
     try:
-        with layout.ids_of_graph(signed=signed):
+        with layout.ids_of_graph(ids):
             return describe_program(host)
     except OverflowError as error:
-        graph = "with negative ids" if signed else "without negative ids"
+        graph = "with negative ids" if ids is layout.SIGNED_ID else "without negative ids"
         refusal = (
             f"a Fold's identity does not suit a graph {graph}: {error}; use Min or Max, or another identity"
         )
         return describe_program(host) | {"refusal": refusal}
 
 
+def identity_of(fold: Fold[Any]) -> list[int]:
+    return [constant_bits(word, number) for word, number in fold.layout.numbers(fold.identity)]
+
+
 def describe_program(host: Host) -> dict[str, Any]:
     program, used, combiner = host.program, host.used, host.program.combiner
-    identities = [
-        bits
-        for fold in host.aggregators
-        for bits in fold.layout.bits(fold.identity) + [0] * notes_its_use(fold)
-    ]
+    identities = [bits for fold in host.aggregators for bits in identity_of(fold)]
     if len(identities) > MAX_WORDS:
         reason = f"the aggregators have {len(identities)} numbers between them, and may have {MAX_WORDS}"
         raise CompileError(Place.of(program.function), reason)
@@ -46,7 +47,7 @@ def describe_program(host: Host) -> dict[str, Any]:
         "value": program.value.describe(),
         "message": program.message.describe(),
         "combiner": describe_combiner(program),
-        "message_identity": combiner.layout.bits(combiner.identity) if combiner else [],
+        "message_identity": identity_of(combiner) if combiner else [],
         "aggregate_identity": identities,
         "aggregate": describe_aggregators(host),
         "parameters": [describe_parameter(parameter) for parameter in program.parameters],
@@ -63,7 +64,7 @@ def describe_program(host: Host) -> dict[str, Any]:
             first + nth
             for fold, first in host.aggregators.items()
             if isinstance(fold, Broadcast)
-            for nth in range(words_of_aggregator(fold))
+            for nth in range(fold.layout.size)
         ],
     }
 
@@ -85,8 +86,6 @@ def describe_aggregators(host: Host) -> list[dict[str, Any]]:
         first = host.aggregators[fold]
         for field, offset in zip(described[fold], fold.layout.offsets, strict=True):
             field["first_word"] = first + offset
-            if field["is_vertex"] and notes_its_use(fold):
-                field["word_of_use"] = first + fold.layout.size
     return [field for fold in names for field in described[fold]]
 
 
@@ -106,6 +105,8 @@ def describe_combiner(program: Definition) -> str | None:
 
 def describe_parameter(parameter: Parameter) -> dict[str, str | None]:
     kind = {layout.ID: "vertex", layout.BOOL: "bool"}.get(parameter.word, parameter.word.native)
+    if layout.has_string_ids() and parameter.is_vertex_among_strings() and parameter.default is not None:
+        kind = "vertex"
     default = ABSENT[parameter.word] if parameter.default is None else parameter.default
     return {
         "name": parameter.name,

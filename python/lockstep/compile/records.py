@@ -5,7 +5,6 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from llvmlite import ir
 from numba.core import cgutils, types
 
 from .. import layout
@@ -14,6 +13,7 @@ from ..source import DEFINED_AGAIN
 from . import arrays, collections, memory
 from .arithmetic import as_float
 from .emitter import Emitter, Operation, Refusal, Value
+from .ids import array_of_ids, id_from_word, ids_are_signed, number_of_id, type_of_ids
 from .kinds import (
     AS_PLAIN,
     BOOL,
@@ -42,28 +42,13 @@ def word_at(emitter: Emitter, words: Any, nth: int) -> Any:
     return emitter.builder.gep(words, [I64(int(nth))])
 
 
-def signed_ids_flag(module: ir.Module) -> Any:
-    """The executor sets this word for a graph with a negative id. Linking merges all modules' copies."""
-    if (flag := module.globals.get("lockstep_signed_ids")) is None:
-        flag = ir.GlobalVariable(module, I64, "lockstep_signed_ids")
-        flag.initializer, flag.linkage = I64(0), "weak"
-    return flag
-
-
-def ids_are_signed(emitter: Emitter) -> Any:
-    return cgutils.is_not_null(emitter.builder, emitter.builder.load(signed_ids_flag(emitter.builder.module)))
-
-
 def decode(emitter: Emitter, word: Word, bits: Any) -> Value:
     builder = emitter.builder
     if word is layout.FLOAT:
         return Value(FLOAT, builder.bitcast(bits, F64))
     if word is layout.BOOL:
         return Value(BOOL, builder.icmp_unsigned("!=", bits, I64(0)))
-    number = builder.sext(bits, I128)
-    if word is layout.ID:
-        number = builder.select(ids_are_signed(emitter), number, builder.zext(bits, I128))
-    return Value(INT, number)
+    return id_from_word(emitter, bits) if word is layout.ID else Value(INT, builder.sext(bits, I128))
 
 
 def encode(emitter: Emitter, word: Word, value: Value) -> Any:
@@ -73,6 +58,8 @@ def encode(emitter: Emitter, word: Word, value: Value) -> Any:
         return emitter.cast(plain(emitter, it), INT)
 
     builder, value = emitter.builder, emitter.present(value)
+    if word is layout.ID:
+        value = number_of_id(emitter, value)
     if word is layout.FLOAT:
         return builder.bitcast(as_float(emitter, value), I64)
     number = (cases(emitter, whole, value) if may_be_numpy(value.type) else whole(plain(emitter, value))).ir
@@ -114,6 +101,8 @@ def array_at(emitter: Emitter, kind: ArrayOf, reference: Any, origin: Origin) ->
     array = Value(ArrayType(FLOAT64 if kind.item is layout.FLOAT else INT64, kind.shape, origin), reference)
     if kind.item is not layout.ID:
         return array
+    if emitter.context.has_opaque_ids:
+        return Value(array_of_ids(emitter, kind.shape, origin), reference)
     unsigned = Value(ArrayType(UINT64, kind.shape, origin), reference)
     return emitter.select(ids_are_signed(emitter), array, unsigned)
 
@@ -122,7 +111,7 @@ def list_type(emitter: Emitter, of: Layout) -> Any:
     """The lists of one annotation count as made in one place."""
     word = of.kinds[-1].item
     made = collections.Collection("list", (f"{of.names} of {word.name}", 0, 0, 0), emitter.context)
-    made.note(0, FLOAT if word is layout.FLOAT else INT)
+    made.note(0, {layout.FLOAT: FLOAT, layout.ID: type_of_ids(emitter)}.get(word, INT))
     return made
 
 

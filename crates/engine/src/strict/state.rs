@@ -163,18 +163,39 @@ fn call_active<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
         let batch;
         (batch, active) =
             active.split_at(active.iter().position(fills).map_or(active.len(), |last| last + 1));
-        let mut pass = |run: &mut Run<P>| {
-            let vertices = Vertices { values, active: batch, awake, senders, outgoing, caller };
-            call_each(program, superstep, shard, vertices, outbox, run)
-        };
-        program.begin_batch();
-        pass(&mut |program, call, has_messages| Outcome { halted: true, ..run(program, call, has_messages) });
-        let Computed { aggregate, calls, to_neighbours, .. } =
-            pass(&mut |program, call, _| call.conclude(program));
-        P::Aggregator::fold(&mut all.aggregate, aggregate);
-        (all.calls, all.to_neighbours) = (all.calls + calls, all.to_neighbours + to_neighbours);
+        let mut batch = batch.to_vec();
+        while !batch.is_empty() {
+            let mut pass = |active: &[Active], run: &mut Run<P>| {
+                let vertices = Vertices { values, active, awake, senders, outgoing, caller };
+                call_each(program, superstep, shard, vertices, outbox, run)
+            };
+            let mut first_left = None;
+            program.begin_batch();
+            pass(&batch, &mut |program, call, has_messages| {
+                match program.is_batch_full() {
+                    true => _ = first_left.get_or_insert(call.vertex),
+                    false => _ = run(program, call, has_messages),
+                }
+                Outcome { halted: true, to_neighbours: None }
+            });
+            let left = first_left.map_or_else(Vec::new, |vertex| split_off(&mut batch, vertex));
+            let Computed { aggregate, calls, to_neighbours, .. } =
+                pass(&batch, &mut |program, call, _| call.conclude(program));
+            P::Aggregator::fold(&mut all.aggregate, aggregate);
+            (all.calls, all.to_neighbours) = (all.calls + calls, all.to_neighbours + to_neighbours);
+            batch = left;
+        }
     }
     Computed { any_awake: !awake.is_empty(), ..all }
+}
+
+/// Takes one of the ascending `active` vertices out of them, with all that follow it.
+fn split_off(active: &mut Vec<Active>, vertex: usize) -> Vec<Active> {
+    let mut rest = active.split_off(active.partition_point(|it| it.0 < vertex / 64));
+    let ((word, awake, has_message), earlier) = (rest[0], (1 << (vertex % 64)) - 1);
+    active.push((word, awake & earlier, has_message & earlier));
+    rest[0] = (word, awake & !earlier, has_message & !earlier);
+    rest
 }
 
 /// The per-vertex loop. `run` makes each call, told whether its vertex has messages. Flags gather in a

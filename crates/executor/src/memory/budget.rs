@@ -111,6 +111,8 @@ pub struct Budget {
     pub contracts: bool,
     pub(super) reads_edges: bool,
     pub(super) is_interpreted: bool,
+    /// An interpreted program has all string ids, in this much. It is known once there is a plan.
+    pub all_string_bytes: u64,
     pub in_edges: InEdges,
     pub(super) property_bytes: [u64; 2],
     pub(super) requests: bool,
@@ -205,6 +207,7 @@ impl Budget {
             contracts: false,
             reads_edges: false,
             is_interpreted: false,
+            all_string_bytes: 0,
             in_edges: InEdges::Ignored,
             property_bytes: [0; 2],
             requests: false,

@@ -105,6 +105,7 @@ impl Budget {
             + need.least_page_bytes
             + LEAST_MESSAGE_BYTES
             + saving_bytes
+            + self.all_string_bytes
             + upload_bytes
             + self.segment_bytes(counts);
         Footprint {

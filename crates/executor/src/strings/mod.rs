@@ -7,9 +7,10 @@
 //! Each split is read with numbers of its own (`table.rs`). Its strings are then sorted across the members
 //! (`sort.rs`), into one *run* for each partition, which keeps it and is saved with it. To write its results,
 //! a member asks the runs for the strings that it needs (`spell.rs`). The rows of a table go to the runs for their numbers
-//! (`look_up.rs`). No member ever has them all.
+//! (`look_up.rs`). Only for an interpreted program does a member have them all (`gather.rs`).
 
 mod exchange;
+mod gather;
 mod look_up;
 mod numbers;
 mod order;
@@ -24,6 +25,7 @@ use lockstep_graph::Strings;
 use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, ProgramSpec, possible_string_ids, spell_vertices};
 
+pub use self::gather::{Gathering, gather};
 pub use self::look_up::{Record, Rules, look_up};
 pub use self::numbers::numbers_of;
 pub use self::sort::sort;
@@ -61,21 +63,14 @@ fn runs(plan: &Plan) -> impl Iterator<Item = (PartitionId, &Strings)> {
     plan.shards.iter().map(|shard| (shard.id, &shard.partition.strings))
 }
 
-/// The number of each string in the `program`'s parameters, or among those `held`, that is a vertex. All members call this
-/// together.
-pub fn number_parameters(
-    mesh: &Mesh,
-    plan: &Plan,
-    program: &ProgramSpec,
-    held: &[String],
-) -> Result<BTreeMap<String, u64>> {
+/// The number of each string in the `program`'s parameters that is a vertex. All members call this together.
+pub fn number_parameters(mesh: &Mesh, plan: &Plan, program: &ProgramSpec) -> Result<BTreeMap<String, u64>> {
     let bounds = Bounds::agree(mesh, runs(plan))?;
     let find = |string: &str| {
         let (id, place) = runs(plan).find_map(|(id, run)| Some((id, run.search(string.as_bytes()).ok()?)))?;
         Some((string.to_owned(), bounds.first_of(id) + place as u64))
     };
-    let strings = possible_string_ids(&program.parameters).chain(held.iter().map(String::as_str));
-    let own: BTreeMap<String, u64> = strings.filter_map(find).collect();
+    let own: BTreeMap<String, u64> = possible_string_ids(&program.parameters).filter_map(find).collect();
     Ok(mesh.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?)
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use lockstep_engine::{Computation, Error, Plan, Result};
+use lockstep_engine::{Computation, EMPTY_STRING_ID, Error, Plan, Result};
 use lockstep_formats::as_list_item;
 use lockstep_graph::{Packed, Strings};
 use lockstep_program::{Cell, Column, NamedColumn, Rows};
@@ -135,6 +135,9 @@ impl<'a> Spellings<'a> {
         let mut cursors: Vec<_> = batches.iter().map(|batch| batch.strings.cursor()).collect();
         let mut own_cursors = Vec::from_iter(self.own_runs.iter().map(|(_, run)| run.cursor()));
         let mut string_of = |id: u64| {
+            if id == EMPTY_STRING_ID {
+                return String::new();
+            }
             let nth = self.own_runs.partition_point(|(first, run)| first + run.len() as u64 <= id);
             let string = match self.own_runs.get(nth).and_then(|&(first, _)| id.checked_sub(first)) {
                 Some(place) => own_cursors[nth].get(place as usize),
@@ -201,6 +204,7 @@ fn ids_in_results(
     }
     ids.sort_unstable();
     ids.dedup();
+    ids.retain(|&id| id != EMPTY_STRING_ID);
     Ok(ids)
 }
 

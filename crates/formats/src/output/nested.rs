@@ -124,9 +124,6 @@ impl Shredder<'_> {
             }
             Cell::Text(text) => leaf.texts.push(text.as_str().into()),
             Cell::Bytes(bytes) => leaf.texts.push(bytes.clone().into()),
-            Cell::Parts(_) if *of == CellType::Json => {
-                leaf.texts.push(cell.joined_json().into_bytes().into())
-            }
             Cell::Null | Cell::Parts(_) => panic!("{cell:?} is no {of:?}"),
         }
         self.bytes += leaf.texts.last().map_or(0, |text| size_of::<ByteArray>() + text.len());

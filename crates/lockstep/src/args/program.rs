@@ -69,9 +69,7 @@ pub struct ProgramArgs {
 impl Choice for ProgramArgs {
     fn choose(&self, ids: Ids) -> Result<ChosenProgram, UsageError> {
         if compiled::is_file(&self.program) {
-            let stand_in = |parameters: &_| with_stand_ins(ids, parameters);
-            return compiled::choose(self.program.as_ref(), self.parameters(ids)?, stand_in)
-                .map_err(UsageError);
+            return compiled::choose(self.program.as_ref(), self.parameters(ids)?, ids).map_err(UsageError);
         }
         self.choose_builtin(ids)
     }

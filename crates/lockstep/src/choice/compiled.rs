@@ -8,8 +8,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use lockstep_native::{Loaded, python};
-use lockstep_protocol::{Code, CodeKind, ProgramSpec};
+use lockstep_executor::with_stand_ins;
+use lockstep_native::{Loaded, code_in, python};
+use lockstep_protocol::{Code, CodeKind, Ids, ProgramSpec};
 
 use crate::choice::ChosenProgram;
 use crate::{args, display};
@@ -27,18 +28,17 @@ pub fn is_file(program: &str) -> bool {
     [".py", ".so", ".pickle"].iter().any(|suffix| program.ends_with(suffix))
 }
 
-/// `stand_in` makes the `parameters` fit for a program whose graph has not been loaded.
 pub fn choose(
     file: &Path,
     mut parameters: BTreeMap<String, String>,
-    stand_in: impl Fn(&BTreeMap<String, String>) -> BTreeMap<String, String>,
+    ids: Ids,
 ) -> Result<ChosenProgram, String> {
-    let (loaded, bytes) = load(file, parameters.get(COMPILE).map_or("auto", String::as_str))?;
+    let (loaded, bytes) = load(file, parameters.get(COMPILE).map_or("auto", String::as_str), ids)?;
     if is_source(file) && !loaded.has_parameter(COMPILE) {
         parameters.remove(COMPILE);
     }
     let usage = loaded
-        .check(stand_in(&parameters))
+        .check(with_stand_ins(ids, &parameters))
         .and_then(args::refuse_shadowed)
         .map_err(|why| format!("{}: {why}", file.display()))?;
     let reason = lockstep_native::reason_to_interpret(&bytes);
@@ -55,7 +55,7 @@ pub fn choose(
 }
 
 /// Returns the program and its bytes. `mode` says whether to compile it, if it is source.
-pub fn load(file: &Path, mode: &str) -> Result<(Loaded, Vec<u8>), String> {
+pub fn load(file: &Path, mode: &str, ids: Ids) -> Result<(Loaded, Vec<u8>), String> {
     let unreadable = |error| format!("{} cannot be read: {error}", file.display());
     file.metadata().map_err(unreadable)?;
     let folder = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir();
@@ -63,23 +63,30 @@ pub fn load(file: &Path, mode: &str) -> Result<(Loaded, Vec<u8>), String> {
     let mut path = file.to_owned();
     if is_source(file) {
         path = folder.path().join("program.so");
-        compile(file, &path, mode)?;
+        compile(file, &path, mode, ids)?;
     }
     let bytes = std::fs::read(&path).map_err(unreadable)?;
-    Ok((Loaded::open(&path, &bytes)?, bytes))
+    let code = code_in(&bytes, ids.are_strings()).map_err(|why| format!("{}: {why}", file.display()))?;
+    if code.as_ptr() != bytes.as_ptr() {
+        path = folder.path().join("for-strings.so");
+        std::fs::write(&path, code)
+            .map_err(|error| format!("{} cannot be written: {error}", path.display()))?;
+    }
+    Ok((Loaded::open(&path, code)?, code.into()))
 }
 
 fn is_source(file: &Path) -> bool {
     file.extension().is_some_and(|extension| extension == "py")
 }
 
-fn compile(source: &Path, library: &Path, mode: &str) -> Result<(), String> {
+fn compile(source: &Path, library: &Path, mode: &str, ids: Ids) -> Result<(), String> {
     let python = python();
     let advice = "install lockstep's Python package with pip, or set LOCKSTEP_PYTHON to a Python that has it";
     // Without `-P`, Python would import any file of the working folder in place of the module of that name.
     let output = Command::new(&python)
         .args(["-P", "-m", "lockstep.compile"])
         .arg(format!("--compile={mode}"))
+        .args((!ids.are_strings()).then_some("--numeric-ids"))
         .args([source, library])
         // The order of a set of strings would otherwise change the pickle, and with it the job's identity.
         .env("PYTHONHASHSEED", "0")

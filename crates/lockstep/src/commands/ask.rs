@@ -5,6 +5,7 @@ use std::io;
 use anyhow::Result;
 use lockstep_formats::Naming;
 use lockstep_program::{Parameters, Properties};
+use lockstep_protocol::Ids;
 use serde_json::json;
 
 use crate::args::{AskArgs, UsageError};
@@ -20,7 +21,7 @@ pub fn ask(args: AskArgs) -> Result<()> {
         }
         AskArgs::Url { url } => display::result(lockstep_store::absolute_url(&url)?),
         AskArgs::Program { file } => {
-            let (library, _) = compiled::load(&file, "auto").map_err(UsageError)?;
+            let (library, _) = compiled::load(&file, "auto", Ids::Number).map_err(UsageError)?;
             let Properties { vertex, edge } = library.properties();
             let [vertex, edge] = [vertex, edge].map(|all| Vec::from_iter(all.into_iter().map(|it| it.name)));
             let kept = Vec::from_iter(

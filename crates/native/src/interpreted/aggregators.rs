@@ -3,10 +3,10 @@
 //! Their datum is a list, which has None for each aggregator that has been given nothing, and otherwise a tuple of its total.
 //! The list may be empty or absent if all have None. Only Python merges two that are not.
 
-use lockstep_program::host::marked_id;
-use lockstep_program::{Fold, Json, VertexId};
+use lockstep_program::{CellType, Fold, Json};
 
-use super::marshal::parts;
+use super::ids::IdKind;
+use super::marshal::{Token, parts};
 use super::plain::Plain;
 use super::pool::Interpreters;
 
@@ -21,17 +21,31 @@ impl Aggregators {
 
     fn ask(verb: &str, earlier: &Plain, later: &Plain) -> Plain {
         let both = [earlier, later].map(|it| it.or(EMPTY_LIST));
-        Aggregators::read(&Interpreters::running().ask(verb, 2, &both, &|_| ()))
+        Aggregators::read(&Interpreters::running().ask(verb, 2, &both))
     }
 
-    /// `id` is also told whether the aggregator has been given anything.
-    fn show(item: &Plain, id: &dyn Fn(VertexId, bool) -> Json) -> Vec<Json> {
+    /// Returns whether a report has text for an aggregator of this type, other than for a map's keys or a float that is not finite.
+    pub fn has_text(of: &CellType, ids: IdKind) -> bool {
+        match of {
+            CellType::Optional(inner) | CellType::List(inner) => Aggregators::has_text(inner, ids),
+            CellType::Map(entry) => Aggregators::has_text(&entry[1].1, ids),
+            CellType::Record(fields) => fields.iter().any(|field| Aggregators::has_text(&field.1, ids)),
+            _ => *of == CellType::Text || *of == CellType::Id && ids.is_string(),
+        }
+    }
+
+    fn show(item: &Plain) -> Vec<Json> {
         let (interpreters, mut totals, mut all) = (Interpreters::running(), parts(item.bytes()), Vec::new());
         let setup = interpreters.latest();
+        let json_of_id = |id| match setup.id_kind {
+            IdKind::Integer(signedness) => number(signedness.number(id)),
+            _ => unreachable!("a string id is shown as text"),
+        };
         for (columns, identity) in interpreters.description.aggregators.iter().zip(parts(&setup.identities)) {
             let total = totals.next().and_then(|it| parts(it).next());
-            let cells = columns.cells(total.unwrap_or(identity));
-            all.extend(cells.map(|(head, cell)| head.of.to_json(&cell, &|it| id(it, total.is_some()))));
+            let id_cell = |id: Token| setup.id_kind.shown(id);
+            let cells = columns.cells(total.unwrap_or(identity), &id_cell);
+            all.extend(cells.map(|(head, cell)| head.of.to_json(&cell, &json_of_id)));
         }
         all
     }
@@ -59,18 +73,12 @@ impl Fold for Aggregators {
     }
 
     fn describe(item: &Plain, values: &mut Vec<String>) {
-        let signedness = Interpreters::running().latest().signedness;
-        let all = Aggregators::show(item, &|id, _| number(signedness.number(id)));
+        let all = Aggregators::show(item);
         values.extend(all.iter().map(|json| json.as_str().map_or_else(|| json.to_string(), str::to_owned)));
     }
 
     fn report(item: &Plain, values: &mut Vec<Json>) {
-        let setup = Interpreters::running().latest();
-        values.extend(Aggregators::show(item, &|id, is_given| match setup.has_string_ids {
-            true if is_given => marked_id(id),
-            true => Json::Null,
-            false => number(setup.signedness.number(id)),
-        }));
+        values.extend(Aggregators::show(item));
     }
 }
 

@@ -6,6 +6,7 @@
 use lockstep_program::{CellType, Combiner, Datum, Min, NoCombiner, Signedness, Sum};
 
 use super::description::Description;
+use super::ids::{IdKind, Ids};
 use super::marshal::{Token, take_datum};
 use super::plain::{Plain, take_token};
 use crate::manifest::Number;
@@ -17,9 +18,9 @@ pub trait Carrier: Send + Sync + 'static {
     type Message: Datum;
     type Combiner: Combiner<Self::Message>;
 
-    fn new(description: &Description, signedness: Signedness) -> Self;
-    fn put(&self, message: &Self::Message, out: &mut Vec<u8>);
-    fn take(&self, input: &mut &[u8]) -> Self::Message;
+    fn new(description: &Description, ids: IdKind) -> Self;
+    fn put(&self, message: &Self::Message, ids: &Ids, out: &mut Vec<u8>);
+    fn take(&self, input: &mut &[u8], ids: &Ids) -> Self::Message;
 }
 
 /// It carries floats that are summed.
@@ -29,48 +30,49 @@ impl Carrier for Summed {
     type Message = f64;
     type Combiner = Sum<f64>;
 
-    fn new(_: &Description, _: Signedness) -> Self {
+    fn new(_: &Description, _: IdKind) -> Self {
         Summed
     }
 
-    fn put(&self, message: &f64, out: &mut Vec<u8>) {
+    fn put(&self, message: &f64, _: &Ids, out: &mut Vec<u8>) {
         Token::Float(*message).put(out);
     }
 
-    fn take(&self, input: &mut &[u8]) -> f64 {
+    fn take(&self, input: &mut &[u8], _: &Ids) -> f64 {
         f64::from_bits(take_word(input))
     }
 }
 
-/// It carries any other numbers, as keys that sort like them.
-pub struct Keys(Number, Ordered);
+/// It carries any other numbers, and ids of any kind, as keys that sort like them.
+pub struct Keys(CellType, Ordered);
 
 impl Carrier for Keys {
     type Message = u64;
     type Combiner = Min<u64>;
 
-    fn new(description: &Description, signedness: Signedness) -> Self {
-        let number = match (&description.message, signedness) {
+    fn new(description: &Description, ids: IdKind) -> Self {
+        let number = match (&description.message, ids) {
             (CellType::F64, _) => Number::F64,
-            (CellType::Id, Signedness::Unsigned) => Number::U64,
+            (CellType::Id, IdKind::Integer(Signedness::Unsigned)) => Number::U64,
             _ => Number::I64,
         };
-        Keys(number, Ordered::new(number, description.declared.combiner, None))
+        Keys(description.message.clone(), Ordered::new(number, description.declared.combiner, None))
     }
 
     #[inline]
-    fn put(&self, &key: &u64, out: &mut Vec<u8>) {
+    fn put(&self, &key: &u64, ids: &Ids, out: &mut Vec<u8>) {
         let Words([word]) = self.1.unpack(key);
         match self.0 {
-            Number::F64 => Token::Float(f64::from_bits(word)),
-            Number::I64 => Token::Int(word.cast_signed().into()),
-            Number::U64 => Token::Int(word.into()),
+            CellType::Id => ids.put(word, out),
+            CellType::F64 => Token::Float(f64::from_bits(word)).put(out),
+            _ => Token::Int(word.cast_signed().into()).put(out),
         }
-        .put(out);
     }
 
-    fn take(&self, input: &mut &[u8]) -> u64 {
-        self.1.pack(Words([take_word(input)]))
+    fn take(&self, input: &mut &[u8], ids: &Ids) -> u64 {
+        let word =
+            if matches!(self.0, CellType::Id) { ids.of_message(take_token(input)) } else { take_word(input) };
+        self.1.pack(Words([word]))
     }
 }
 
@@ -81,15 +83,15 @@ impl Carrier for Anything {
     type Message = Plain;
     type Combiner = NoCombiner;
 
-    fn new(_: &Description, _: Signedness) -> Self {
+    fn new(_: &Description, _: IdKind) -> Self {
         Anything
     }
 
-    fn put(&self, message: &Plain, out: &mut Vec<u8>) {
+    fn put(&self, message: &Plain, _: &Ids, out: &mut Vec<u8>) {
         out.extend_from_slice(message.bytes());
     }
 
-    fn take(&self, input: &mut &[u8]) -> Plain {
+    fn take(&self, input: &mut &[u8], _: &Ids) -> Plain {
         Plain::new(take_datum(input).expect("Python writes whole data"))
     }
 }

@@ -3,7 +3,7 @@
 use lockstep_program::{Cell, CellType, Column, Json, NamedColumn};
 use serde::{Deserialize, Deserializer, de};
 
-use super::plain::take_cell;
+use super::plain::{IdCell, take_cell};
 use crate::manifest::Declared;
 
 #[derive(Deserialize)]
@@ -45,6 +45,8 @@ pub struct Parameter {
     /// Whether its option is read as a literal of Python.
     #[serde(default)]
     pub is_literal: bool,
+    /// An int of some names is a vertex if the ids are strings.
+    pub holds_string_ids: bool,
     pub is_required: bool,
     /// This is set only if the default is an id, which the engine must look up too.
     pub default: Option<String>,
@@ -52,11 +54,11 @@ pub struct Parameter {
 
 impl Columns {
     /// Returns each head with its part of a `datum`.
-    pub fn cells(&self, mut datum: &[u8]) -> impl Iterator<Item = (&Head, Cell)> {
+    pub fn cells(&self, mut datum: &[u8], id: IdCell) -> impl Iterator<Item = (&Head, Cell)> {
         if self.is_split {
             super::plain::take_token(&mut datum);
         }
-        self.heads.iter().map(move |head| (head, take_cell(&head.of, &mut datum)))
+        self.heads.iter().map(move |head| (head, take_cell(&head.of, &mut datum, id)))
     }
 
     /// Whether the data differ in size.
@@ -64,22 +66,18 @@ impl Columns {
         self.heads.iter().any(|head| matches!(head.empty_column(), Column::Nested(..)))
     }
 
-    /// A string id may also be where text is.
-    pub fn names_with_ids(&self, has_string_ids: bool) -> impl Iterator<Item = &str> {
-        let has_text =
-            |of: &CellType| of.leaves().iter().any(|it| matches!(it, CellType::Text | CellType::Json));
-        let heads =
-            self.heads.iter().filter(move |head| head.of.has_ids() || has_string_ids && has_text(&head.of));
-        heads.map(|head| head.name.as_str())
+    /// Returns the names of the columns whose types pass the `test`.
+    pub fn names_where(&self, test: impl Fn(&CellType) -> bool) -> impl Iterator<Item = &str> {
+        self.heads.iter().filter(move |head| test(&head.of)).map(|head| head.name.as_str())
     }
 
-    pub fn of_all<'a>(&'static self, data: impl Iterator<Item = &'a [u8]>) -> Vec<NamedColumn> {
+    pub fn of_all<'a>(&'static self, data: impl Iterator<Item = &'a [u8]>, id: IdCell) -> Vec<NamedColumn> {
         let mut columns =
             Vec::from_iter(self.heads.iter().map(|head| (head.name.as_str(), head.empty_column())));
         for datum in data {
             columns
                 .iter_mut()
-                .zip(self.cells(datum))
+                .zip(self.cells(datum, id))
                 .for_each(|(column, (_, cell))| push(&mut column.1, cell));
         }
         columns

@@ -3,12 +3,14 @@
 //! The program is a pickle, which only Python reads. Each computing thread has an interpreter in a process of its own
 //! (`process.rs`, `pool.rs`), because threads of one interpreter would take turns. The engine keeps values, messages and aggregates
 //! as [plain data](marshal), so it sorts, saves and writes them without Python. It sends Python the calls of many
-//! vertices at once (`batch.rs`). `python/lockstep/interpreter.py` is the other side, and journal/interpreter.md has the measurements.
+//! vertices at once (`batch.rs`), with the text of any string ids (`ids.rs`).
+//! `python/lockstep/interpreter.py` is the other side, and journal/interpreter.md has the measurements.
 
 mod aggregators;
 mod batch;
 mod carrier;
 mod description;
+mod ids;
 mod marshal;
 mod plain;
 mod pool;

@@ -56,9 +56,12 @@ impl Datum for Plain {
     }
 }
 
+/// Makes the cell of an id.
+pub type IdCell<'a> = &'a dyn Fn(Token) -> Cell;
+
 /// Takes a datum of this type off the front of `input`.
-pub fn take_cell(of: &CellType, input: &mut &[u8]) -> Cell {
-    cell_from(of, take_token(input), input)
+pub fn take_cell(of: &CellType, input: &mut &[u8], id: IdCell) -> Cell {
+    cell_from(of, take_token(input), input, id)
 }
 
 /// Python has checked the types of what it sends, and the engine the checksums of what it has kept.
@@ -67,26 +70,22 @@ pub fn take_token<'a>(input: &mut &'a [u8]) -> Token<'a> {
     Token::take(input).expect("the data are as Python has written them")
 }
 
-fn cell_from(of: &CellType, first: Token, rest: &mut &[u8]) -> Cell {
+fn cell_from(of: &CellType, first: Token, rest: &mut &[u8], id: IdCell) -> Cell {
     let fields = |fields: &[(String, CellType)], rest: &mut &[u8]| {
-        Cell::Parts(fields.iter().map(|field| take_cell(&field.1, rest)).collect())
+        Cell::Parts(fields.iter().map(|field| take_cell(&field.1, rest, id)).collect())
     };
     match (of, first) {
         (_, Token::None) => Cell::Null,
-        (CellType::Optional(inner), _) => cell_from(inner, first, rest),
-        // Text may be a string id.
-        (CellType::Id | CellType::Text, Token::Int(id)) => Cell::Id(id as u64),
+        (CellType::Optional(inner), _) => cell_from(inner, first, rest, id),
+        (CellType::Id, _) => id(first),
         (_, Token::Int(number)) => Cell::I64(number as i64),
         (_, Token::Bool(flag)) => Cell::Bool(flag),
         (_, Token::Float(number)) => Cell::F64(number),
         (_, Token::Text(text)) => Cell::Text(String::from_utf8_lossy(text).into_owned()),
-        // An object of no known type is its text or its JSON, and then its pickle.
-        (CellType::Text, Token::Parts(2)) => (take_cell(of, rest), take_token(rest)).0,
-        (CellType::Json, _) => (take_cell(&CellType::List(CellType::Text.into()), rest), take_token(rest)).0,
         (_, Token::Bytes(bytes)) => Cell::Bytes(bytes.into()),
         (CellType::Record(all), _) => fields(all, rest),
         (CellType::List(item), Token::Parts(count)) => {
-            Cell::Parts((0..count).map(|_| take_cell(item, rest)).collect())
+            Cell::Parts((0..count).map(|_| take_cell(item, rest, id)).collect())
         }
         (CellType::Map(pair), Token::Parts(count)) => {
             let entry = |_| {

@@ -3,16 +3,21 @@
 use std::collections::BTreeMap;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
-use lockstep_engine::Caller;
+use lockstep_engine::{AttemptContext, Caller};
 use lockstep_program::{Parameters, Signedness, Usage, VertexId, fail};
 use parking_lot::{Condvar, Mutex};
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::description::{Description, Parameter};
+use super::ids::{IdKind, Ids};
 use super::marshal::{self, Token};
-use super::process::{Fault, Process, python};
+use super::process::{Fault, Follow, Order, Process, python};
 use crate::manifest::Declared;
+
+/// Importing packages may take longer than a vertex may, but not longer than this.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Aggregators and values have no `self` through which to reach their program. An executor runs one job, so they find it here.
 static RUNNING: OnceLock<Interpreters> = OnceLock::new();
@@ -23,6 +28,7 @@ pub struct Interpreters {
     returned: Condvar,
     /// The program is built several times, with other options. This is the one that was built or has run last.
     latest: Mutex<Arc<Setup>>,
+    pub(super) context: Mutex<Option<Arc<AttemptContext>>>,
 }
 
 struct Interpreter {
@@ -38,15 +44,13 @@ struct Interpreter {
 pub struct Setup {
     /// This is the argument of Python's `configure`.
     options: Arc<[u8]>,
-    pub signedness: Signedness,
-    pub has_string_ids: bool,
+    pub id_kind: IdKind,
     pub has_initial_values: bool,
     pub required_vertices: Vec<VertexId>,
     /// A value starts as this.
     pub zero: Vec<u8>,
     /// This is a list with the identity of each aggregator.
     pub identities: Vec<u8>,
-    pub held_strings: Vec<String>,
 }
 
 impl Interpreters {
@@ -67,21 +71,23 @@ impl Interpreters {
             let process = Process::start().map_err(|error| unfit(format!("{error}; install Python")))?;
             idle.push(Interpreter { process, options: Arc::default(), is_suspect: false });
         }
-        // Importing packages may take longer than a vertex may.
+        let start = Instant::now();
+        let follow = &|_| if start.elapsed() < LOAD_TIMEOUT { Order::Wait } else { Order::Kill };
         Caller::waiting(|| {
-            idle.iter_mut().for_each(|it| it.process.send("load", 1, &[&pickle]));
-            idle.iter_mut().try_for_each(|it| it.process.receive(&|_| ()).map(|answer| reply = answer))
+            idle.iter_mut().try_for_each(|it| it.process.send("load", 1, &[&pickle], follow))?;
+            idle.iter_mut().try_for_each(|it| it.process.receive(follow).map(|answer| reply = answer))
         })
         .map_err(|fault| match fault {
             Fault::Ended(status, why) if why.is_empty() => unfit(format!("it has ended ({status})")),
             Fault::Raised(why) | Fault::Ended(_, why) => unfit(why),
+            Fault::Killed => unfit(format!("it has not loaded it within {LOAD_TIMEOUT:?}")),
         })?;
         let Some(Token::Text(json)) = Token::take(&mut &reply[..]) else {
             return Err(unfit("it does not answer as Lockstep's package would".into()));
         };
         let description = serde_json::from_slice(json).map_err(|error| unfit(error.to_string()))?;
-        let (returned, latest) = Default::default();
-        Ok(RUNNING.get_or_init(|| Interpreters { description, idle: idle.into(), returned, latest }))
+        let (returned, latest, context) = Default::default();
+        Ok(RUNNING.get_or_init(|| Interpreters { description, idle: idle.into(), returned, latest, context }))
     }
 
     pub(crate) fn declared(&self) -> &Declared {
@@ -109,34 +115,37 @@ impl Interpreters {
         self.latest.lock().clone()
     }
 
+    pub(super) fn ids(&self, setup: &Setup) -> Ids {
+        Ids { kind: setup.id_kind, context: self.context.lock().clone().expect("an attempt is under way") }
+    }
+
     pub(super) fn set_up(&self, options: &mut Parameters) -> Result<Arc<Setup>, String> {
         let (mut given, mut ids) = (Vec::new(), Vec::new());
         Token::Parts(self.description.parameters.len()).put(&mut given);
         for parameter in &self.description.parameters {
             take_option(parameter, options, &mut given, &mut ids)?;
         }
-        let (signedness, has_string_ids) = (options.signedness(), options.has_string_ids());
+        let id_kind = IdKind::of(options);
+        let name_of_ids = match id_kind {
+            IdKind::Integer(_) if !options.is_graph_loaded() => "number",
+            IdKind::Integer(Signedness::Signed) => "signed",
+            IdKind::Integer(Signedness::Unsigned) => "unsigned",
+            IdKind::Text => "string",
+            IdKind::Binary => "binary",
+        };
         let mut argument = Vec::new();
-        let flags = [signedness == Signedness::Signed, has_string_ids, options.is_graph_loaded()];
-        [Token::Parts(5)].into_iter().chain(flags.map(Token::Bool)).for_each(|it| it.put(&mut argument));
+        [Token::Parts(2), Token::Text(name_of_ids.as_bytes())].iter().for_each(|it| it.put(&mut argument));
         argument.extend(given);
-        Token::Parts(options.string_numbers().count()).put(&mut argument);
-        for (id, number) in options.string_numbers() {
-            let pair = [Token::Parts(2), Token::Text(id.as_bytes()), Token::Int(number.into())];
-            pair.iter().for_each(|it| it.put(&mut argument));
-        }
         let argument = Arc::from(argument);
         let reply = self.with_one(|it| it.configure(&argument))?;
         let mut parts = marshal::parts(&reply).map(<[u8]>::to_vec);
         let setup = Arc::new(Setup {
             options: argument,
-            signedness,
-            has_string_ids,
+            id_kind,
             has_initial_values: self.description.declared.initial && options.has_initial_values(),
             required_vertices: ids,
             zero: parts.next().unwrap_or_default(),
             identities: parts.next().unwrap_or_default(),
-            held_strings: marshal::parts(&parts.next().unwrap_or_default()).filter_map(as_string).collect(),
         });
         self.turn_to(&setup);
         Ok(setup)
@@ -148,13 +157,16 @@ impl Interpreters {
     }
 
     /// Returns Python's answer to the `verb`, whose `count` arguments lie in these bytes. An exception fails the job.
-    /// `follow` is told now and then to which call of a batch Python has come.
-    pub(super) fn ask(
+    pub(super) fn ask(&self, verb: &str, count: usize, arguments: &[&[u8]]) -> Vec<u8> {
+        self.ask_following(verb, count, arguments, &|_| Order::Wait)
+    }
+
+    pub(super) fn ask_following(
         &self,
         verb: &str,
         count: usize,
         arguments: &[&[u8]],
-        follow: &dyn Fn(usize),
+        follow: Follow,
     ) -> Vec<u8> {
         let setup = self.latest();
         let reply = self.with_one(|interpreter| {
@@ -170,7 +182,7 @@ impl Interpreters {
     /// Fails the job if the program has changed a constant. Python looks for that by itself, but only as often as is cheap.
     pub(super) fn inspect_constants(&self) {
         for interpreter in self.idle.lock().iter_mut().filter(|it| it.is_suspect) {
-            interpreter.ask("inspect", 0, &[], &|_| ()).unwrap_or_else(|why| fail(why));
+            interpreter.ask("inspect", 0, &[], &|_| Order::Wait).unwrap_or_else(|why| fail(why));
             interpreter.is_suspect = false;
         }
     }
@@ -190,7 +202,7 @@ impl Interpreters {
 impl Interpreter {
     fn configure(&mut self, options: &Arc<[u8]>) -> Result<Vec<u8>, String> {
         self.options = Arc::default();
-        self.ask("configure", 1, &[options], &|_| ()).inspect(|_| self.options = options.clone())
+        self.ask("configure", 1, &[options], &|_| Order::Wait).inspect(|_| self.options = options.clone())
     }
 
     fn ask(
@@ -198,11 +210,12 @@ impl Interpreter {
         verb: &str,
         count: usize,
         arguments: &[&[u8]],
-        follow: &dyn Fn(usize),
+        follow: Follow,
     ) -> Result<Vec<u8>, String> {
-        self.process.send(verb, count, arguments);
-        self.process.receive(follow).map_err(|fault| match fault {
+        let sent = self.process.send(verb, count, arguments, follow);
+        sent.and_then(|()| self.process.receive(follow)).map_err(|fault| match fault {
             Fault::Raised(why) => why,
+            Fault::Killed => unreachable!("only a load has that order"),
             Fault::Ended(status, _) => {
                 // The executor ends as its interpreter has, so a crash or a kill has the remedy that it has for any program.
                 if let Some(signal) = status.signal() {
@@ -216,11 +229,6 @@ impl Interpreter {
     }
 }
 
-fn as_string(mut datum: &[u8]) -> Option<String> {
-    let Token::Text(text) = Token::take(&mut datum)? else { return None };
-    String::from_utf8(text.into()).ok()
-}
-
 /// Writes None for a `parameter` that is not given, or else a list of its ids, or else its text.
 fn take_option(
     parameter: &Parameter,
@@ -229,12 +237,21 @@ fn take_option(
     ids: &mut Vec<VertexId>,
 ) -> Result<(), String> {
     let name = &parameter.name.replace('_', "-");
-    let text: Option<String> = match parameter.is_required {
-        true => Some(options.required(name)?),
-        false => options.optional(name)?.or(parameter.default.clone()),
+    let text = match options.optional_text(name).or(parameter.default.clone()) {
+        None if parameter.is_required => return Err(format!("this program needs --{name}")),
+        text => text,
     };
     match text {
         None => Token::None.put(out),
+        Some(text) if parameter.holds_string_ids && options.has_string_ids() => {
+            Token::Parts(text.split('\0').count()).put(out);
+            for id in text.split('\0') {
+                ids.push(options.string_id(name, id)?);
+                IdKind::of(options)
+                    .put_string(id.as_bytes(), out)
+                    .map_err(|why| format!("--{name} {id}: {why}; a binary id is given in hexadecimal"))?;
+            }
+        }
         Some(text) if parameter.holds_ids => {
             let given: Vec<VertexId> = options.vertex_ids(name, &text)?;
             Token::Parts(given.len()).put(out);

@@ -1,13 +1,13 @@
 //! The running interpreted program as a [`Program`].
 
-use std::cell::RefCell;
+use std::cell::{LazyCell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lockstep_engine::{AnyProgram, erase};
+use lockstep_engine::{AnyProgram, AttemptContext, Computation, Plan, ProgramInfo, Settings, erase};
 use lockstep_program::host::Call;
 use lockstep_program::{
-    CellType, Declarations, Master, Messages, NamedColumn, Output, ParallelEdges, Parameters, Program,
+    Cell, CellType, Declarations, Master, Messages, NamedColumn, Output, ParallelEdges, Parameters, Program,
     Properties, Rows, Vertex, VertexId, Weights,
 };
 
@@ -31,13 +31,35 @@ thread_local! {
 
 impl Interpreters {
     pub fn program(&self, options: BTreeMap<String, String>) -> Result<Arc<dyn AnyProgram>, String> {
-        match (&self.description.message, self.description.declared.combiner) {
+        let program = match (&self.description.message, self.description.declared.combiner) {
             (_, Some(Combiner::Sum)) => Parameters::build::<Interpreted<Summed>>(options).map(erase),
             (CellType::F64 | CellType::I64 | CellType::Id, _) => {
                 Parameters::build::<Interpreted<Keys>>(options).map(erase)
             }
             _ => Parameters::build::<Interpreted<Anything>>(options).map(erase),
-        }
+        };
+        Ok(Arc::new(InContext(program?)))
+    }
+}
+
+/// It hands each attempt's context to the interpreters.
+struct InContext(Arc<dyn AnyProgram>);
+
+impl AnyProgram for InContext {
+    fn program_info(&self) -> ProgramInfo {
+        self.0.program_info()
+    }
+
+    fn set_context(&self, context: Option<AttemptContext>) {
+        *Interpreters::running().context.lock() = context.map(Arc::new);
+    }
+
+    fn start(
+        self: Arc<Self>,
+        plan: Arc<Plan>,
+        settings: Settings,
+    ) -> lockstep_engine::Result<Box<dyn Computation>> {
+        self.0.clone().start(plan, settings)
     }
 }
 
@@ -73,7 +95,7 @@ impl<C: Carrier> Program for Interpreted<C> {
 
     const WEIGHTS: Weights = Weights::Any;
     const CHANGES_GRAPH: bool = true;
-    /// More would save little, and all that their calls send is held until the last has returned.
+    /// More would save little.
     const BATCH_VERTICES: usize = 256;
 
     fn new(parameters: &mut Parameters) -> Result<Self, String> {
@@ -84,7 +106,7 @@ impl<C: Carrier> Program for Interpreted<C> {
             description,
             declarations: description.declared.declarations(),
             has_properties: [vertex, edge].map(|all| !all.is_empty()),
-            carrier: C::new(description, setup.signedness),
+            carrier: C::new(description, setup.id_kind),
             setup,
         })
     }
@@ -95,7 +117,11 @@ impl<C: Carrier> Program for Interpreted<C> {
 
     fn begin_batch(&self) {
         Interpreters::running().turn_to(&self.setup);
-        BATCH.set(Batch::default());
+        BATCH.set(Batch::begin(Interpreters::running().ids(&self.setup)));
+    }
+
+    fn is_batch_full(&self) -> bool {
+        BATCH.with_borrow(Batch::is_full)
     }
 
     fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
@@ -135,8 +161,7 @@ impl<C: Carrier> Program for Interpreted<C> {
 
     fn rows(&self, values: &[Plain], _: &Plain) -> Rows {
         Interpreters::running().inspect_constants();
-        let columns = self.description.value.of_all(values.iter().map(|value| value.or(&self.setup.zero)));
-        Rows { vertices: None, columns }
+        Rows { vertices: None, columns: columns(values, &self.setup) }
     }
 
     fn most_rows(&self, value: &Plain, _: &Plain) -> usize {
@@ -175,23 +200,20 @@ impl<C: Carrier> Program for Interpreted<C> {
         self.setup.required_vertices.clone()
     }
 
-    fn held_strings(&self) -> Vec<String> {
-        self.setup.held_strings.clone()
-    }
-
     fn id_columns(&self) -> Vec<&'static str> {
-        self.description.value.names_with_ids(self.setup.has_string_ids).collect()
+        self.description.value.names_where(CellType::has_ids).collect()
     }
 
     fn aggregator_names(&self) -> Vec<&'static str> {
         self.description.aggregators.iter().flat_map(|it| &it.heads).map(|head| head.name.as_str()).collect()
     }
 
+    /// These hold strings already, which the report must tell from the floats that it has as strings.
     fn id_aggregators(&self) -> Vec<&'static str> {
         self.description
             .aggregators
             .iter()
-            .flat_map(|it| it.names_with_ids(self.setup.has_string_ids))
+            .flat_map(|it| it.names_where(|of| Aggregators::has_text(of, self.setup.id_kind)))
             .collect()
     }
 }
@@ -199,14 +221,19 @@ impl<C: Carrier> Program for Interpreted<C> {
 impl<C> Interpreted<C> {
     fn ask(&self, verb: &str, count: usize, arguments: &[&[u8]]) -> Vec<u8> {
         Interpreters::running().turn_to(&self.setup);
-        Interpreters::running().ask(verb, count, arguments, &|_| ())
+        Interpreters::running().ask(verb, count, arguments)
     }
 }
 
 impl Output for Plain {
     fn columns(values: &[Plain]) -> Vec<NamedColumn> {
-        let interpreters = Interpreters::running();
-        let setup = interpreters.latest();
-        interpreters.description.value.of_all(values.iter().map(|value| value.or(&setup.zero)))
+        columns(values, &Interpreters::running().latest())
     }
+}
+
+fn columns(values: &[Plain], setup: &Setup) -> Vec<NamedColumn> {
+    // A program is asked for its columns without any values before there is an attempt.
+    let (interpreters, ids) = (Interpreters::running(), LazyCell::new(|| Interpreters::running().ids(setup)));
+    let values = values.iter().map(|value| value.or(&setup.zero));
+    interpreters.description.value.of_all(values, &|id| Cell::Id(ids.of_value(id)))
 }

@@ -1,12 +1,14 @@
 //! Fails the job of a user's program that crashes, never returns from a call, or takes all the memory.
 //!
-//! Another attempt would end the same way, so each is fatal, except for a crash that the machine may have caused.
+//! Another attempt would end the same way, so each is fatal, except for a crash that the machine may have caused. An interpreter
+//! that is frozen only ends its executor.
 //! A thread looks at the others forty times a second, and when it finds one of these it says where, as the executor's last words.
 //!
 //! A library allocates nothing. So memory that none of its calls has taken is the engine's, and only ends the attempt.
 //! Pages use whatever memory the budget leaves, so they go to scratch before any program is said to have run out.
 
 mod crash;
+mod frozen;
 mod timer;
 
 use std::collections::BTreeMap;
@@ -14,11 +16,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use lockstep_engine::{Caller, Pager};
+use lockstep_engine::{Caller, Pager, children};
 use lockstep_protocol::{
     CodeKind, FailureReason, Footprint, JobSetup, Phase, Progress, Resources, Share, SlowCall,
 };
 
+use self::frozen::FrozenTimers;
 use self::timer::CallTimer;
 use crate::member::{ControlChannel, Event, remarks};
 use crate::memory;
@@ -27,6 +30,9 @@ const TICK: Duration = Duration::from_millis(25);
 /// The job's status names the vertices whose calls take this long.
 const SLOW_CALL: Duration = Duration::from_millis(100);
 const DEFAULT_VERTEX_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// An interpreter may be frozen for so many failure timeouts. A busy disk can hold one up for longer than a peer may be silent.
+const FROZEN_TIMEOUTS: u32 = 3;
 
 /// What a call scope may take beyond the timeout for each of the worker's edges and vertices: many times what the engine needs.
 const CALL_SCOPE_MICROS_AN_EDGE: u64 = 1;
@@ -45,6 +51,7 @@ struct Guard {
     pager: PagerCell,
     control_channel: Arc<ControlChannel>,
     vertex_timeout: Duration,
+    frozen_timeout: Duration,
     limit_bytes: u64,
     is_library: bool,
     /// Its threads sleep while their interpreters compute.
@@ -54,6 +61,7 @@ struct Guard {
     most_items: u64,
     /// By thread.
     timers: BTreeMap<i32, CallTimer>,
+    frozen_timers: FrozenTimers,
 }
 
 pub fn start(
@@ -70,12 +78,14 @@ pub fn start(
         pager,
         control_channel,
         vertex_timeout,
+        frozen_timeout: job.failure_timeout * FROZEN_TIMEOUTS,
         limit_bytes: resources.memory_bytes,
         is_library,
         is_interpreted: job.spec.program.is_interpreted(),
         has_string_ids: job.spec.input.ids.are_strings(),
         most_items: 0,
         timers: BTreeMap::new(),
+        frozen_timers: FrozenTimers::default(),
     };
     lockstep_store::start_thread("guard", move || {
         loop {
@@ -95,6 +105,13 @@ impl Guard {
         if let Some(crash) = crash::first() {
             let failure = if crash.is_exit { FailureReason::Fatal } else { FailureReason::Crashed };
             return Some(failure(self.tell(Some(crash.thread), crash.what)));
+        }
+        if self.frozen_timers.look(&children::all(), TICK) > self.frozen_timeout {
+            let why = format!(
+                "its Python has been stopped, or has waited for a disk, for {:?}",
+                self.frozen_timeout
+            );
+            return Some(FailureReason::Broken(why));
         }
         let resident_bytes = memory::private_resident_bytes();
         self.follow_calls(resident_bytes);
@@ -238,12 +255,14 @@ mod tests {
             pager: PagerCell::default(),
             control_channel,
             vertex_timeout: Duration::MAX,
+            frozen_timeout: Duration::MAX,
             limit_bytes: 1000,
             is_library,
             is_interpreted: false,
             has_string_ids: false,
             most_items: 0,
             timers: call.map(|timer| (0, timer)).into_iter().collect(),
+            frozen_timers: FrozenTimers::default(),
         };
         let reason = guard.excess_memory(memory::private_resident_bytes());
         (reason, guard.control_channel.drive(|member, _| member.progress().failure.clone()))
