@@ -114,6 +114,22 @@ fn a_reader_may_give_the_marker_its_name_back_at_any_point() {
 }
 
 #[test]
+fn a_backup_by_hard_links_does_not_pass_for_a_reader_that_has_taken_the_marker() {
+    let mut world = verified("/data/out");
+    let staging = world.storage.objects.keys().filter(|url| url.starts_with("/data/."));
+    for (nth, source) in Vec::from_iter(staging.cloned()).into_iter().enumerate() {
+        world.storage.objects.insert(format!("/backup/{nth}"), "".into());
+        world.storage.sources.insert(format!("/backup/{nth}"), source);
+    }
+    assert!(world.storage.sources.values().any(|source| *source == staged(&world, "success-")));
+    world.storage.objects.insert("/data/out/.hidden".into(), "".into());
+    world.storage.meddler = None;
+    world.run(2 * TIMEOUT);
+    world.assert_job(Done, 1, "");
+    assert!(has_marker(&world, "/data"));
+}
+
+#[test]
 fn a_part_that_is_deleted_just_before_the_marker_fails_the_job() {
     for root in ["s3://data", "/data"] {
         let mut world = verified(&format!("{root}/out"));

@@ -166,6 +166,9 @@ fn a_machine_with_more_bytes_to_move_stays() {
     job.hosts[3].bytes = 2e6;
     assert!(job.keeps_all(30));
     assert!(keeps_all_despite_checkpoints(&mut job, 30));
+    // One move halves its share, and with it the supersteps of 0.32 s.
+    assert_eq!(only_moves(&mut job), 1);
+    assert!((0.4..0.6).contains(&job.share(3)) && supersteps_in(&mut job, 10) > 55.0);
 }
 
 /// Short bursts pass faster than a link can sustain, which the model shows by giving the others faster links.
@@ -174,6 +177,22 @@ fn a_machine_whose_bytes_crowd_its_link_stays() {
     let mut job = eight(8);
     job.hosts[3] = Host { bytes: 4.0 * HOST.bytes, bytes_per_second: HOST.bytes_per_second / 4.0, ..HOST };
     assert!(keeps_all_despite_checkpoints(&mut job, 30));
+    // With its first share, a superstep took over a second.
+    assert!(only_moves(&mut job) <= 2 && supersteps_in(&mut job, 10) > 75.0);
+}
+
+#[test]
+fn a_machine_whose_link_is_as_slow_without_being_crowded_gets_a_smaller_share_or_leaves_a_repeatable_job() {
+    for (mut job, shares) in [(eight(8), 0.1..0.35), (repeatable(8, 4), 0.0..f64::MIN_POSITIVE)] {
+        job.hosts[3].bytes_per_second /= 4.0;
+        for _ in 0..15 {
+            let superstep = job.world.status().superstep;
+            job.world.checkpoint(superstep);
+            job.run_on(2);
+        }
+        assert!(shares.contains(&job.share(3)), "{}", job.share(3));
+        assert_eq!(only_moves(&mut job), 1);
+    }
 }
 
 /// A store server on a machine takes much of its link while the graph is first saved.
@@ -208,6 +227,9 @@ fn machines_that_differ_by_a_factor_of_two_and_lose_a_few_packets_all_stay() {
         let superstep = job.world.status().superstep;
         job.world.checkpoint(superstep);
     }
+    // Only the machine at half speed gives up partitions.
+    assert!(only_moves(&mut job) <= 1 && job.share(7) > 0.5);
+    assert!((0..25).all(|machine| machine == 7 || job.share(machine) >= 1.0));
 }
 
 #[test]
@@ -272,6 +294,26 @@ fn a_slow_machine_stays_if_the_job_needs_it_and_the_status_names_it() {
     job.hosts[3] = HOST;
     job.run(4);
     assert_eq!(job.world.status().reason, None);
+}
+
+/// The slowness has shown by superstep 35. A move costs a second, and saves 0.4 s in each superstep.
+#[test]
+fn a_slow_machine_keeps_its_share_in_a_job_that_is_nearly_done_and_the_status_names_it() {
+    let slowed = |last_superstep| {
+        let spec = JobSpec { min_workers: Some(4), ..spec("out", 8) };
+        let mut job = NetworkJob::of(World::on_machines(8, 8, spec), vec![HOST; 8]);
+        job.world.executors.values_mut().for_each(|it| it.progress.last_superstep = Some(last_superstep));
+        job.run(3);
+        job.hosts[3] = SLOW;
+        job.run_on(6);
+        job
+    };
+    assert_eq!(only_moves(&mut slowed(45)), 1);
+    let mut job = slowed(36);
+    job.world.assert_job(Running, 1, "waits for the slow or lossy network link of machine m3 (worker w03)");
+    job.hosts[3] = HOST;
+    job.run(4);
+    assert_eq!((job.world.status().reason, only_moves(&mut job)), (None, 0));
 }
 
 #[test]

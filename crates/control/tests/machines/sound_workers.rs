@@ -168,6 +168,8 @@ fn a_machine_whose_link_also_carries_the_traffic_between_its_own_workers_stays()
             "a sound machine is left"
         );
     }
+    // A smaller share relieves that link, and one move is enough.
+    assert!(job.world.status().moves <= 1 && job.share(0) > 0.0);
 }
 
 /// The storage still gives the file's size and version.
