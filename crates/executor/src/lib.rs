@@ -14,6 +14,7 @@ mod attempt;
 mod checkup;
 mod code;
 mod compute;
+mod core_time;
 mod disk_gauge;
 mod id_writer;
 mod load;

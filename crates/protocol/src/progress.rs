@@ -255,6 +255,8 @@ pub struct Share {
     pub on_links: Duration,
     /// The rest of the supersteps' time.
     pub blocked: Duration,
+    /// This is the sum over the computing threads, in this attempt's supersteps.
+    pub cores: CoreTime,
     /// The time that this attempt's reading has spent on coding so many edges. It shows the speed of the cores before any superstep.
     pub coding: Duration,
     pub coded_edges: u64,
@@ -264,6 +266,14 @@ pub struct Share {
     pub footprint: Option<Footprint>,
     pub links: u32,
     pub timing: Timing,
+}
+
+/// The time for which threads were ready to run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CoreTime {
+    pub running: Duration,
+    /// They waited for a core for this long.
+    pub queued: Duration,
 }
 
 /// What a worker needs to hold `n` of a job's partitions: `fixed_bytes + n * partition_bytes` of memory, and room for

@@ -207,6 +207,33 @@ fn machines_that_are_slow_for_a_few_supersteps_each_cause_no_move() {
     assert_eq!(counts(&mut job), (1, 0));
 }
 
+/// Five workers wait for a core for `usual` times as long as they run, and a sixth for 20 times as long.
+fn with_core_waits(usual: f64) -> ComputingJob {
+    let mut job = loading(6, spec("out", 6));
+    job.core_waits = (0..6).map(|worker| (worker, if worker == 4 { 20.0 } else { usual })).collect();
+    job.partition_time = Duration::from_millis(1);
+    job
+}
+
+#[test]
+fn a_worker_that_waits_longest_for_a_core_keeps_its_share_where_most_wait_and_is_relieved_where_they_do_not()
+{
+    for (usual, is_relieved) in [(0.0, true), (0.3, true), (1.0, false), (4.0, false)] {
+        let mut job = with_core_waits(usual);
+        job.run(120 * SECOND);
+        assert_eq!((counts(&mut job).1 > 0, job.share(4) < 16), (is_relieved, is_relieved), "at {usual}");
+    }
+}
+
+#[test]
+fn a_worker_whose_core_is_slow_is_relieved_although_all_wait_for_cores() {
+    let mut job = with_core_waits(2.0);
+    job.run(20 * SECOND);
+    job.slownesses.insert(1, 10.0);
+    job.run(60 * SECOND);
+    assert!(job.share(1) < 8 && job.share(4) >= 16, "{} and {}", job.share(1), job.share(4));
+}
+
 #[test]
 fn a_slow_machine_is_relieved_without_waiting_for_one_that_has_recovered_to_take_its_share_back() {
     let mut job = loading(16, spec("out", 16));

@@ -54,7 +54,7 @@ impl<'a> Meter<'a> {
         }
         if is_lap {
             let add_lap = self.stopwatch.lap();
-            self.assignment.report(|progress| add_lap(&mut progress.own.timing));
+            self.assignment.report(|progress| add_lap(&mut progress.own));
         }
     }
 

@@ -23,6 +23,9 @@ const IN_A_ROW: usize = 3;
 /// evidence of so many seconds to leave, or to shed partitions for anything but slow cores.
 const LASTING_SECONDS: f64 = 3.0;
 
+/// All cores are crowded if the median member has waited for one for this share of the time for which it had one.
+const CROWDED_SHARE: f64 = 0.5;
+
 /// So many windows of the lowest level are kept. A move costs tens of supersteps at most, and these show a loss of a tenth of each.
 const MOST_PAST: usize = 512;
 
@@ -44,8 +47,8 @@ pub(in crate::job) struct Windows {
 #[derive(Clone)]
 struct Counters {
     seconds: f64,
-    /// By rank, the supersteps, the busy seconds and the work.
-    members: Vec<[f64; 3]>,
+    /// By rank, the supersteps, the busy seconds, the work, and the seconds that its threads ran and that they waited for a core.
+    members: Vec<[f64; 5]>,
     /// By machine, the seconds for which it was awaited, and the bytes that its link carried.
     machines: Vec<[f64; 2]>,
 }
@@ -88,7 +91,7 @@ impl Windows {
     /// Returns the number of levels, from the lowest, at which a window has just ended.
     pub fn observe(&mut self, now: Tick, attempt: &LiveAttempt) -> usize {
         self.uploaders.extend(attempt.store_users().iter().map(|rank| attempt.machines()[rank.index()]));
-        let has_advanced = |(rank, before): (_, &[f64; 3])| {
+        let has_advanced = |(rank, before): (_, &[f64; 5])| {
             attempt.progress(rank).is_some_and(|it| it.superstep as f64 > before[0])
         };
         let is_open = |(began, before): &(Tick, Counters)| {
@@ -100,6 +103,7 @@ impl Windows {
         let (counters, mut uploaders) = (Counters::of(now, attempt), std::mem::take(&mut self.uploaders));
         let Some((_, before)) = self.open.replace((now, counters.clone())) else { return 0 };
         let mut window = counters.combined(&before, |now, before| (now - before).max(0.0));
+        window.excuse_crowding(attempt.machines());
         // The job itself fills the links of the few machines that upload, but not for far longer than others have needed.
         uploaders.iter().for_each(|&it| *self.upload_seconds.entry(it).or_default() += window.seconds);
         let finished = self.upload_seconds.iter().filter(|(it, _)| !uploaders.contains(it));
@@ -143,10 +147,12 @@ impl Counters {
     fn of(now: Tick, attempt: &LiveAttempt) -> Counters {
         let mut machines = Vec::from_iter(awaited_by_machine(attempt).into_iter().map(|it| [it, 0.0]));
         machines.resize(attempt.machine_count(), [0.0; 2]);
-        let mut members = vec![[0.0; 3]; attempt.members().len()];
+        let mut members = vec![[0.0; 5]; attempt.members().len()];
         for (rank, work) in attempt.reports().filter(|(_, work)| work.progress.phase >= Phase::Running) {
             let (progress, own) = (&work.progress, &work.progress.own);
-            members[rank.index()] = [progress.superstep as f64, own.busy.as_secs_f64(), own.work as f64];
+            let [busy, running, queued] =
+                [own.busy, own.cores.running, own.cores.queued].map(|it| it.as_secs_f64());
+            members[rank.index()] = [progress.superstep as f64, busy, own.work as f64, running, queued];
             let bytes: u64 = progress.links.iter().map(|it| it.to_peer.bytes + it.from_peer.bytes).sum();
             machines[attempt.machines()[rank.index()] as usize][1] += bytes as f64;
         }
@@ -158,6 +164,25 @@ impl Counters {
         let others = other.members.as_flattened().iter().chain(other.machines.as_flattened());
         own.zip(others).for_each(|(own, &other)| *own = combine(*own, other));
         Counters { seconds: combine(self.seconds, other.seconds), ..self }
+    }
+
+    /// Leaves the waits for a core out of what members take beyond the usual time, if most of them have to wait. The scheduler
+    /// then decides who is last, and a move would only make another one last. A few that wait while most do not are slow.
+    fn excuse_crowding(&mut self, machines: &[u32]) {
+        let usual = |figure: fn(&[f64; 5]) -> f64| median(self.members.iter().map(figure).collect());
+        if usual(|&[.., running, queued]| queued - running * CROWDED_SHARE) <= 0.0 {
+            return;
+        }
+        let (busy_for_work, usual_wait) = (usual(|&[_, busy, work, ..]| busy / work.max(1.0)), self.usual(0));
+        let excuse =
+            |seconds: &mut f64, queued: f64, usual: f64| *seconds = seconds.min(usual).max(*seconds - queued);
+        let longest_queued = self.by_machine(machines, self.members.iter().map(|it| it[4]), f64::max);
+        for ([awaited, _], queued) in self.machines.iter_mut().zip(longest_queued) {
+            excuse(awaited, queued, usual_wait);
+        }
+        for [_, busy, work, _, queued] in &mut self.members {
+            excuse(busy, *queued, busy_for_work * *work);
+        }
     }
 
     /// Lets these machines answer only for the waits that their computing explains.

@@ -15,6 +15,8 @@ pub struct ComputingJob {
     pub slownesses: BTreeMap<usize, f64>,
     /// By worker, how many times as much work its partitions are.
     pub loads: BTreeMap<usize, f64>,
+    /// By worker, how many times as long as it runs it also waits for a core. Those that are not listed do not wait.
+    pub core_waits: BTreeMap<usize, f64>,
     /// In each superstep, each member takes up to this share longer, at random.
     pub noise: f64,
     /// What a superstep takes beyond its computing.
@@ -51,6 +53,7 @@ impl ComputingJob {
             partition_time: Duration::from_millis(5),
             slownesses: BTreeMap::new(),
             loads: BTreeMap::new(),
+            core_waits: BTreeMap::new(),
             noise: 0.0,
             exchange_time: Duration::ZERO,
             start_time: Duration::from_millis(200),
@@ -123,12 +126,13 @@ impl ComputingJob {
 
     fn finish_superstep(&mut self) -> bool {
         let load = |worker: &usize| self.loads.get(worker).unwrap_or(&1.0);
+        let core_wait = |worker: &usize| self.core_waits.get(worker).unwrap_or(&0.0);
         for (worker, executor) in &self.world.executors {
             self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
             let noise = 1.0 + self.noise * (self.random >> 40) as f64 / f64::from(1 << 24);
             let factor = self.slownesses.get(worker).unwrap_or(&1.0) * load(worker) * noise;
             let busy = self.partition_time.mul_f64(partitions_of(executor) as f64 * factor);
-            self.busy.entry(*worker).or_insert(busy);
+            self.busy.entry(*worker).or_insert(busy.mul_f64(1.0 + core_wait(worker)));
         }
         let Some(rest) = self
             .busy
@@ -141,6 +145,10 @@ impl ComputingJob {
         for (worker, executor) in &mut self.world.executors {
             executor.progress.own.work += (1000.0 * partitions_of(executor) as f64 * load(worker)) as u64;
             executor.progress.own.busy += self.busy[worker];
+            let (cores, running) =
+                (&mut executor.progress.own.cores, self.busy[worker].div_f64(1.0 + core_wait(worker)));
+            cores.running += running;
+            cores.queued += self.busy[worker].saturating_sub(running);
             executor.progress.superstep += 1;
         }
         (self.spent, self.busy) = (rest, BTreeMap::new());

@@ -1,12 +1,11 @@
 //! Times the reading of edges, and their coding, which is the same work for any format and never waits for storage. The leader
 //! sets the members' shares by both.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::core_time::CoreClock;
 use crate::member::Assignment;
 
 /// It serves all threads for one stretch of reading, in which the member waits for no peer.
@@ -36,13 +35,8 @@ impl Speedometer {
     }
 }
 
-/// Returns for how long this thread has been ready to run without a core, or zero if the system does not say.
+/// Returns for how long this thread has been ready to run without a core.
 fn queued_time() -> Duration {
-    thread_local!(static STATISTICS: Option<File> = File::open("/proc/thread-self/schedstat").ok());
-    let read = |file: &Option<File>| {
-        let mut line = [0; 64];
-        let length = file.as_ref()?.read_at(&mut line, 0).ok()?;
-        str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?.parse().ok()
-    };
-    Duration::from_nanos(STATISTICS.with(read).unwrap_or(0))
+    thread_local!(static CLOCK: CoreClock = CoreClock::open());
+    CLOCK.with(CoreClock::read).queued
 }
