@@ -3,6 +3,8 @@
 //! A superstep waits only for peers. Reports are picked up by another thread, the graph is uploaded by a third, and
 //! the coordinator's orders are read as they stand, so neither it nor the store is on a superstep's path.
 
+#[cfg(debug_assertions)]
+mod hold;
 mod meter;
 mod recorder;
 mod stopwatch;
@@ -56,6 +58,8 @@ impl<'a> Running<'a> {
         if let Some(most) = max_supersteps.filter(|&most| computation.position().superstep >= most) {
             return Err(Error::fatal(not_halted(most) + "; raise --max-supersteps, or leave it out"));
         }
+        #[cfg(debug_assertions)]
+        hold::await_release(assignment, computation.position().superstep)?;
         if Instant::now() >= *next_memory_look {
             budget.stop_keeping_freed_memory_near_limit();
             *next_memory_look = Instant::now() + MEMORY_LOOK_GAP;

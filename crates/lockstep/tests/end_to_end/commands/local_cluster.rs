@@ -4,15 +4,34 @@ use std::io;
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use crate::support::{Cluster, ENDLESS, Process, Signal, Site, eventually, graphs, signal};
+use crate::support::{Cluster, ENDLESS, Hold, Process, Signal, Site, eventually, graphs, signal};
 
-/// Long enough that a test always gets its signals in before the end.
-const LONG_JOB: &str = "checksum --iterations 20000 --input edges.tsv --output out";
+const LONG_JOB: &str = "checksum --iterations 2000 --input edges.tsv --output out";
 
 fn site_with_edges() -> Site {
-    let site = Site::new();
+    with_edges(Site::new())
+}
+
+fn with_edges(site: Site) -> Site {
     site.write("edges.tsv", graphs::random(500, 4_000).tsv());
     site
+}
+
+/// A test's signals mostly strike [`LONG_JOB`] while it computes. If they are late, it waits for them near its end.
+fn site_with_hold() -> (Site, Hold) {
+    let hold = Hold::before(1900);
+    (with_edges(hold.site()), hold)
+}
+
+/// Kills the coordinator, and returns once another has taken over the running job.
+fn lose_coordinator(site: &Site) {
+    let killed = site.processes_running("coordinator")[0].pid;
+    signal(killed, Signal::KILL);
+    eventually(|| {
+        let is_replaced = site.processes_running("coordinator").iter().any(|it| it.pid != killed);
+        is_replaced.then_some(()).ok_or("no new coordinator".into())
+    });
+    await_job(site, |job| job.state == JobState::Running);
 }
 
 /// Processes and temporary files.
@@ -118,9 +137,10 @@ fn sigkill_leaves_nothing_not_even_a_frozen_worker() {
 
 #[test]
 fn run_goes_on_without_a_killed_worker() {
-    let site = site_with_edges();
+    let (site, hold) = site_with_hold();
     let run = start_run(&site, LONG_JOB);
     signal(site.processes_running("worker")[0].pid, Signal::KILL);
+    hold.release();
     run.finish().succeeded();
     assert_eq!(site.report("report.json").workers.len(), 2);
     site.lockstep(&format!("verify {LONG_JOB}")).succeeded();
@@ -128,9 +148,10 @@ fn run_goes_on_without_a_killed_worker() {
 
 #[test]
 fn run_replaces_workers_rather_than_stay_paused() {
-    let site = site_with_edges();
+    let (site, hold) = site_with_hold();
     let run = start_run(&site, LONG_JOB);
     site.processes_running("worker").iter().for_each(|worker| signal(worker.pid, Signal::KILL));
+    hold.release();
     run.finish().succeeded();
     assert!(site.report("report.json").attempt.0 > 1);
     site.lockstep(&format!("verify {LONG_JOB}")).succeeded();
@@ -138,9 +159,10 @@ fn run_replaces_workers_rather_than_stay_paused() {
 
 #[test]
 fn run_restarts_a_killed_coordinator() {
-    let site = site_with_edges();
+    let (site, hold) = site_with_hold();
     let run = start_run(&site, LONG_JOB);
-    signal(site.processes_running("coordinator")[0].pid, Signal::KILL);
+    lose_coordinator(&site);
+    hold.release();
     run.finish().exited_with(0, &["lost the coordinator"]);
     assert_eq!(leftovers(&site), Ok(()));
     site.lockstep(&format!("verify {LONG_JOB}")).succeeded();
@@ -166,21 +188,23 @@ fn run_does_not_wait_for_a_child_that_it_has_inherited() {
 
 #[test]
 fn run_restarts_a_killed_coordinator_although_its_parent_ignored_sigchld() {
-    let site = site_with_edges();
+    let (site, hold) = site_with_hold();
     let run = run_after(&site, "trap '' CHLD", LONG_JOB);
     await_job(&site, |job| job.superstep > 0);
-    signal(site.processes_running("coordinator")[0].pid, Signal::KILL);
+    lose_coordinator(&site);
+    hold.release();
     run.finish().exited_with(0, &["lost the coordinator"]);
 }
 
 #[test]
 fn a_killed_run_on_a_lasting_store_resumes_under_its_job_id() {
-    let site = site_with_edges();
+    let (site, hold) = site_with_hold();
     let job = format!("{LONG_JOB} --store store --job-id nightly --checkpoint-every 100");
     let run = start_run(&site, &job);
     await_job(&site, |job| job.checkpoint_superstep.is_some());
     run.signal_group(Signal::KILL);
     eventually(|| leftovers(&site));
+    hold.release();
 
     site.lockstep(&format!("run {job} --workers 3 --report report.json")).succeeded();
     assert!(site.report("report.json").attempt.0 > 1);

@@ -13,6 +13,7 @@ mod from_disk;
 mod guests;
 mod handover;
 mod handshakes;
+mod held;
 mod losses;
 mod machines;
 mod moves;

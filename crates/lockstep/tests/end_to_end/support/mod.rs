@@ -6,6 +6,7 @@
 mod cases;
 mod cluster;
 pub mod graphs;
+mod hold;
 mod host;
 mod limits;
 pub mod network_rig;
@@ -27,6 +28,7 @@ pub mod watcher;
 
 pub use cases::side_by_side;
 pub use cluster::Cluster;
+pub use hold::Hold;
 pub use host::{kept_files, private_address};
 pub use limits::Limits;
 pub use process::{Outcome, Process, signal};
