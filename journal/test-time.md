@@ -167,3 +167,22 @@ Polling only the sockets that have news would thus save about a twentieth, and w
 
 **What is left.** With twenty clusters on a few cores, the test of the loss of all executors failed in 3 runs within the same half minute, because workers got no core for their 2 s before any fault was dealt.
 The long road's run without faults, of over 25,000 strict supersteps, once passed the 180 s that count as a hang. Both tests are unchanged.
+
+## One budget for all suites
+
+CI had come to take 45 minutes, with the suites in turns. Eight tests ran at once, but each could start a cluster for every core, so the load swung between idle and starved.
+
+One runner now starts every suite, the longest first. A slot stands for one cluster, and a test asks the runner for one for each further case. Eight slots are always given out. More follow, up to one for each core,
+only while a quarter of the cores is idle. So the schedule gives way to a host that withholds cores, and to other work. The crowded tests still run last, two at a time, and the doctor's test of rates alone.
+
+| Option | Why not |
+|---|---|
+| A token for each worker | A test starts workers while its timeouts run, so waiting for a token would be a fault, and two tests could each hold what the other needs |
+| Eight cores set apart by affinity | Processes choose their threads by the cores that they may use, so that would change the tests' workloads |
+| A failure timeout of ten minutes for the network rig's tests that deal no silence | Heartbeats, a new leader's wait and dozens of other periods are multiples of it, so each test would need its own review. The tests that failed under load did so for other causes |
+| A table of each test's duration | It would go stale. The long tier starts first, and a checksum of the name spreads the rest |
+
+**A hold replaces a long job.** Five tests of `run` computed 20,000 supersteps only to outlast their signals, and took 50 to 161 s at a load near 150, where 180 count as a hang.
+A debug build can now be held before a superstep. With 2,000 supersteps and a hold at 1,900 they took 11 to 24 s at a like load. The signal still strikes a job that computes, unless it is late.
+
+**`below_its_minimum_a_job_pauses…`** was cured by `e48ec77d`, since when a save of under 1 MiB says nothing of the store's speed.

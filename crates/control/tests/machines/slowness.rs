@@ -89,6 +89,19 @@ fn a_machine_that_a_smaller_share_leaves_late_goes_with_all_its_workers_and_its_
 }
 
 #[test]
+fn a_machine_that_holds_the_supersteps_up_with_one_partition_goes_although_it_is_no_slower_than_it_was() {
+    for slowness in [30.0, 40.0, 60.0] {
+        let mut job = NetworkJob::new(vec![HOST; 8], 8);
+        let calm = supersteps_in(&mut job, 10);
+        job.hosts[3].bytes_per_second /= slowness;
+        job.run_on(90);
+        let slowdown = calm / supersteps_in(&mut job, 10);
+        assert!(job.share(3) == 0.0 && slowdown < 1.25, "{slowness}: {slowdown} with {}", job.share(3));
+        assert!(only_moves(&mut job) <= 2);
+    }
+}
+
+#[test]
 fn a_machine_with_a_slow_link_leaves_a_repeatable_job() {
     let mut job = repeatable(16, 8);
     job.hosts[3] = SLOW;

@@ -164,9 +164,12 @@ fn propose(placer: &Placer, windows: &[Window], past: &Shares, budget: &Slowness
         // Such a member has kept much of its lateness with a smaller share, or has nothing more to give.
         let is_incurable = |rank: Rank| {
             let relieved = attempt.members()[rank.index()].slowness();
-            let kept = if held[rank.index()] > 1 { relieved.sqrt() } else { 1.0 };
-            (LEAST_RELIEF..slownesses[rank.index()]).contains(&relieved)
-                && least(rank, |it| it.lateness) > (kept * noise).max(TOLERANCE)
+            let is_late_by = |kept: f64| least(rank, |it| it.lateness) > (kept * noise).max(TOLERANCE);
+            relieved >= LEAST_RELIEF
+                && match held[rank.index()] {
+                    1 => is_late_by(1.0),
+                    _ => slownesses[rank.index()] > relieved && is_late_by(relieved.sqrt()),
+                }
         };
         without_stragglers(placer, &slownesses, &cores, is_incurable)
             .filter(|_| budget.has_room(placer.record.started()))
