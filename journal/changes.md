@@ -1,5 +1,7 @@
 # Sending changes where histories do not fit
 
+**This was deleted after 0.3.0,** as [the last section](#why-it-was-deleted) says. The last commit that has it is `1a85a6ee`.
+
 **The problem.** A link codes each sum against the last one of its mirror, which takes 8 bytes at both ends. [A Lean worker](lean.md) has no room for that, and sent about 35 bits a value
 where 15 would do. [Teleport](teleport.md) left the idea of sending changes for want of a proof.
 
@@ -71,3 +73,17 @@ That run had `--memory 100M` in place of the switch, and its worst rank was off 
 **The main job gains nothing.** Histories take under half the bytes of changes, because they also predict each change from the one before. Coding changes against a history would round about two bits more coarsely on 100 machines,
 but loses more than that to the mixed steps; this was reasoned and not run. Nor can early supersteps be given a larger error: a tree of depth `j` passes an error that was made `j` updates ago on in full.
 What is left there is [the count of each vertex's senders](teleport.md#what-is-left).
+
+## Why it was deleted
+
+It was to stay only if it took a tenth off a whole job. These are seconds for 50 updates of `generated:web?scale=22` on four one-thread workers with `--memory 210MiB --compress always`, in turns on an idle machine of 32 cores.
+The capped link is a loopback device that the four share.
+
+| | With changes, `1a85a6ee` | Without | Ratio of the medians |
+|---|---|---|--:|
+| Bytes, MB | 582 | 755 | 0.77 |
+| A free link | 5.58, 5.78, 5.93, 5.85 | 5.36, 5.49, 5.37, 5.96 | 1.07 |
+| 1,600 Mbit/s | 6.44, 6.96, 6.87, 6.82 | 7.43, 7.47, 7.45, 7.47 | 0.92 |
+
+So it took 8% off at 400 Mbit/s a worker, and cost time on a quick link. On a much slower link it would gain up to the 23% of the bytes, which was not timed.
+Against that stood the unbounded sum of the sinks in its proof, errors that stay for good, and attempts that could not replay.

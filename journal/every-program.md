@@ -75,3 +75,24 @@ We left this as it is. The log lives in spare memory and is the first to give wa
 
 `engine/src/tests/cramped.rs` stops three members at a chosen superstep, and resumes on two. It does so for each changed path, with no room, with little, and with room that changes at the loss.
 Real processes would have made the outcome depend on the size of a development build's code, which counts towards `--memory`. Those are covered by `programs::advice`, which kills a worker of each built-in program within the advised memory.
+
+## The release beside 0.2.1
+
+These are seconds of computing on 16 separate workers, with the ratio to version 0.2.1 in brackets, as medians of three turns. [The manual](../docs/performance.md#each-program) has the method.
+
+| Program | Social graph | Crawl | Roads | Memory, GiB | Aim for the ratio |
+|---|--:|--:|--:|---|---|
+| `pagerank`, 20 iterations | 0.44 (1.00) | 0.15 (1.15) | 0.17 (1.13) | 1.3, 1.0, 1.1 |  |
+| With `--no-combiner`, 10 | 0.94 (0.44) | 0.45 (0.36) | 0.29 (0.44) | 1.2, 1.0, 0.9 | 0.2, missed |
+| The same in Python | 0.97 (0.44) | 0.47 (0.36) | 0.30 (0.42) | 1.2, 1.0, 0.9 | 0.2, missed |
+| In Python, sending by id, 5 | 0.73 (0.79) | 0.36 (1.00) | 0.26 (0.93) | 1.9, 1.3, 1.1 | 0.4, missed |
+| `sssp` | 0.51 (0.91) | 0.04 (1.33) | 0.13 (1.00) | 1.6, 1.0, 1.0 | 0.5 on the social graph, missed |
+| `bfs` | 0.16 (1.07) | 0.04 (1.33) | 0.14 (1.08) | 1.3, 0.9, 0.9 |  |
+| `wcc` | 0.07 (1.17) | 0.09 (0.90) | 0.06 (1.00) | 0.8, 0.8, 0.8 |  |
+| `scc` | 0.62 (1.02) | 0.80 (0.91) | 1.63 (0.24) | 1.9, 1.2, 1.2 | 0.3 on roads, met |
+| `kcore` | 2.13 (0.82) | 0.80 (0.43) | 0.24 (0.92) | 1.4, 1.2, 1.1 | 0.5 on the social graph, missed |
+| `triangles` | 1.68 (0.73) | 0.30 (0.20) | 0.14 (0.52) | 2.0, 1.3, 1.1 | 0.4, met on the crawl |
+| `lcc` | 1.77 (0.73) | 0.30 (0.20) | 0.14 (0.48) | 2.0, 1.3, 1.1 | 0.4, met on the crawl |
+| `cdlp` | 1.01 (0.31) | 0.52 (0.24) | 0.29 (0.31) | 1.4, 1.1, 1.0 | 0.3, about met |
+| `louvain` | 4.74 (0.96) | 2.05 (0.94) | 1.57 (0.54) | 2.1, 1.5, 1.3 | 0.5 on roads, missed |
+| `harmonic` | 1.65 (0.91) | 1.62 (1.26) |  | 4.0, 2.9 |  |
