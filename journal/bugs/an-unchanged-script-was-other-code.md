@@ -10,4 +10,4 @@
 
 **Test.** `test_an_unchanged_script_gives_the_same_bytes_in_any_process`.
 
-**Cost.** Pickling and loading call Python once for each object or string. A list that a script has made from a set is still another program in each process.
+**Cost.** Pickling calls Python once for each object. Constants with three million entries took 5.0 s of the submitter's processor, against 1.1 s before, in one run each. A list that a script has made from a set is still another program in each process.

@@ -10,4 +10,4 @@
 
 **Test.** `test_the_workers_give_what_the_script_itself_does`, `test_a_worker_imports_no_old_copy_of_an_own_module` and `test_what_cannot_travel_is_named_when_it_is_used`.
 
-**Cost.** A module whose name a call computes must be installed, or be named in an `import` too.
+**Cost.** A module whose name a call computes must be installed, or be named in an `import` too. A function that calls `globals()` is refused, since it would miss the variables that it does not name.

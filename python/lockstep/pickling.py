@@ -15,7 +15,7 @@ import pickle
 import random
 import sys
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
@@ -32,14 +32,14 @@ DISPATCHER = functools.singledispatch(len).__code__  # type: ignore[attr-defined
 _registering = threading.Lock()
 
 
-def dumps(root: Any, constants: Iterable[Any] = ()) -> bytes:
+def dumps(root: Any, constants: Collection[Any] = ()) -> bytes:
     """Those of the `constants` that are within `root` are listed after it, with its classes and functions."""
     with own_modules_by_value():
         try:
-            return RepeatablePickler().whole(root, constants)
+            return RepeatablePickler(constants).whole(root)
         except Exception:
             # Trying each variable of each module takes long, so that is done only where one is to blame.
-            return SparingPickler().whole(root, constants)
+            return SparingPickler(constants).whole(root)
 
 
 def loads(pickled: bytes) -> tuple[Any, list[Any]]:
@@ -78,24 +78,24 @@ class Unpickler(pickle.Unpickler):
 
 
 class RepeatablePickler(cloudpickle.Pickler):
-    def __init__(self) -> None:
+    def __init__(self, constants: Collection[Any]) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file)
         self._classes: dict[type, str] = {}
-        self._code: list[Any] = []
-        """These classes and functions travel by value."""
+        self._constants = {*map(id, constants)}
+        self._met: list[Any] = []
+        """It has met these constants, and these classes and functions of the user's."""
         self._stand_ins: dict[Any, Any] = {}
         self._last_steps: list[tuple[Any, ...]] = []
         """These calls are made once all has been loaded."""
 
-    def whole(self, root: Any, constants: Iterable[Any]) -> bytes:
+    def whole(self, root: Any) -> bytes:
         self.dump(root)
         while self._last_steps:
             steps, self._last_steps = self._last_steps, []
             self.dump(steps)
         self.dump([])
-        known, memo = {id(it): it for it in (*self._code, *constants)}, self.memo.copy()
-        self.dump([known[key] for key in sorted(known.keys() & memo, key=lambda it: memo[it][0])])
+        self.dump([*self._met])
         return self._file.getvalue()
 
     def persistent_id(self, found: Any) -> Any:
@@ -108,8 +108,8 @@ class RepeatablePickler(cloudpickle.Pickler):
         return None
 
     def reducer_override(self, found: Any) -> Any:
-        if isinstance(found, type | FunctionType) and has_identity(found):
-            self._code.append(found)
+        if id(found) in self._constants or isinstance(found, type | FunctionType) and has_identity(found):
+            self._met.append(found)
         if is_own_module(found):
             package = sys.modules.get(found.__name__.rpartition(".")[0])
             arguments = found.__name__, hasattr(found, "__path__"), package
@@ -175,7 +175,7 @@ class SparingPickler(RepeatablePickler):
         variables, left_behind = super()._state_of_module(module)
         for name in [*variables]:
             try:
-                TrialPickler().whole(variables[name], ())
+                TrialPickler(()).whole(variables[name])
             except Exception as error:
                 left_behind[name] = str(error)
                 del variables[name]
@@ -194,7 +194,8 @@ class SortedSet:
         self._items = items
 
     def __reduce__(self) -> tuple[Any, ...]:
-        items = sorted(self._items, key=sorting_key)
+        is_simple = {*map(type, self._items)} in ({str}, {bytes}, {int})
+        items = sorted(self._items) if is_simple else sorted(self._items, key=sorting_key)
         # An item may lead back to its set.
         return (set, (), items, None, None, set.update) if type(self._items) is set else (frozenset, (items,))
 

@@ -132,6 +132,10 @@ def test_the_workers_give_what_the_script_itself_does(name, store, tmp_path):
             "scoring.lock has not come to the workers",
         ),
         ("SPAM = {hash('pills')}\ndef value(n):\n    return hash('pills') in SPAM\n", "that made `SPAM`"),
+        (
+            "BONUS = 1\ndef value(n):\n    return globals().get('BONUS', 0)\n",
+            "only the globals that a function names",
+        ),
     ],
 )
 def test_what_cannot_travel_is_named_when_it_is_used(main, said, store, tmp_path):
