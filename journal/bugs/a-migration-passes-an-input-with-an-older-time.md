@@ -1,6 +1,6 @@
 # A migration passes an input that an older file has replaced
 
-**Harm:** wrong answer. **Status:** fixed as far as a store can tell, and otherwise [a documented limit](../../docs/store.md#migrating). **Found by:** a tester of the operator's tools.
+**Harm:** wrong answer. **Status:** fixed. **Found by:** a tester of the operator's tools.
 
 **How it showed.** A job was done under `cfb7f4f`. One of its files was then replaced by `mv`, with a file that had been written before the job started. After `store migrate`, the same submission exited with 0.
 
@@ -15,6 +15,9 @@ The first fix let changes from before a restore of the store pass, and looked ne
 **Cost.** A restore of the input, a change of rights, or a hidden file in its folder raises the same doubt. Each started job of that release must then be resumed by hand.
 An unpacked recording is such a restore, so the tests that need an untouched input hide its change times.
 
-**What is left.** Another disk can be mounted in the place of the input's, with files that are older by all of their times. A folder above the input can also be exchanged, and the store or the output moved into the new one.
-That release recorded nothing about a job's files, so the migration then sees just what it would see if the job had read those. Doubting every input would close this, and would also refuse every repeated submission that the manual promises to accept.
-`test_an_input_whose_disk_was_exchanged_before_a_migration_is_read_under_a_new_id` asserts what the manual says.
+**The last fix.** Another disk can be mounted in the place of the input's, with files that are older by all of their times, and a folder above the input can be exchanged. The migration then sees just what it would see if the job had read those files.
+So it now vouches for the files of no job that has ended under that release, and a repeated submission exits with 1. That costs one new run. An open job still goes by the traces, since it runs again from the start and so gives no stale answer.
+A mere doubt about its files no longer hides that it would take other columns.
+
+An earlier reproduction asks that a repeated `prepare` of that release succeed, and no longer applies. Its cause was a comparison of options, which `test_a_repeated_prepare_of_the_first_release_is_known_as_the_same_job` still guards.
+`test_an_input_whose_disk_was_exchanged_before_a_migration_is_read_under_a_new_id` shows the refusal.

@@ -11,7 +11,7 @@ from test_store_tools import isolated as isolated
 
 
 @pytest.mark.parametrize("fate", ["kept", "removed", "replaced"])
-def test_a_finished_job_is_up_to_date_only_if_its_glob_has_the_same_files(isolated: Site, fate: str) -> None:
+def test_a_finished_job_never_passes_for_up_to_date(isolated: Site, fate: str) -> None:
     store = unpack("cfb7f4f-glob", HERE / "recordings")
     root = Path(store).parent
     if fate != "kept":
@@ -23,4 +23,4 @@ def test_a_finished_job_is_up_to_date_only_if_its_glob_has_the_same_files(isolat
     isolated.lead(store)
     job = f"wcc --input {root}/links/*.tsv --output {root}/labels --job-id labels --workers 1"
     reply = attempt(f"lockstep submit {job} --store {store}")
-    assert (reply.returncode, "out of date" in reply.stderr) == (int(fate != "kept"), fate != "kept"), reply
+    assert (reply.returncode, "out of date" in reply.stderr) == (1, True), reply

@@ -69,7 +69,8 @@ def test_an_input_whose_disk_was_exchanged_before_a_migration_is_read_under_a_ne
     migrate_in_place(store)
     isolated.lead(store)
     prepare = f"lockstep prepare --input {root}/links.tsv --store {store}"
-    assert "no new job was started" in attempt(f"{prepare} --output {root}/graph --job-id graph").stderr
+    repeated = attempt(f"{prepare} --output {root}/graph --job-id graph")
+    assert repeated.returncode == 1 and "no record of the job's files" in repeated.stderr, repeated.stderr
     for job in status(store=store)["jobs"]:
         if not job["ended_unix_seconds"]:
             do(f"lockstep cancel {job['job']} --store {store}")

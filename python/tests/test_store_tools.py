@@ -107,12 +107,14 @@ def test_a_store_that_has_claimed_outputs_by_two_paths_is_migrated(
     assert any(reply.returncode == 0 for reply in replies), replies
 
 
-def test_a_prepare_of_the_first_release_can_be_repeated_after_the_migration(isolated: Site) -> None:
+def test_a_repeated_prepare_of_the_first_release_is_known_as_the_same_job(isolated: Site) -> None:
     store = unpack("cfb7f4f-defaults", HERE / "recordings")
     root = Path(store).parent
     migrate_in_place(store)
     isolated.lead(store)
-    do(f"lockstep prepare --input {root}/links.tsv --output {root}/graph --job-id graph --store {store}")
+    job = f"--input {root}/links.tsv --output {root}/graph --job-id graph --store {store}"
+    said = attempt(f"lockstep prepare {job}").stderr
+    assert "no record of the job's files" in said and "other options" not in said, said
 
 
 def test_a_migrated_job_gets_all_of_its_workers_back_from_a_slow_rollout(isolated: Site) -> None:

@@ -57,7 +57,7 @@ impl Fate {
             None if job.spec.program.code.is_some_and(|code| code.kind == CodeKind::Executable) => failed(
                 "its program was built with an earlier release of Lockstep; build it again, and submit it with --retry",
             ),
-            None => match (old_input::identify(job).and_then(|_| old_input::check_meaning(job)), doubt) {
+            None => match (old_input::check(job), doubt) {
                 (Err(Objection::Certain(why)), _) => failed(&format!("{why}; submit it again with --retry")),
                 (Err(Objection::Doubt(why)), _) | (_, Some(why)) => Fate::Held(why),
                 _ if job.has_started() => Fate::RunsAgain,
@@ -88,6 +88,8 @@ impl Fate {
 /// Returns the entries that stand for the job, in the object that follows the `old` log.
 pub(crate) fn entries(old: &OldLog, job: &OldJob, fate: &Fate, provenance: Provenance) -> Vec<Entry> {
     let input = match old_input::identify(job) {
+        // A repeated submission would otherwise succeed over an answer that may be stale.
+        Ok(_) if !fate.is_open() && old_input::may_have_been_exchanged(job) => None,
         Ok(files) => files,
         // Whoever resumes the job vouches for the files that are there by then.
         Err(_) if fate.is_open() => None,

@@ -47,6 +47,19 @@ pub(crate) fn identify(job: &OldJob) -> Result<Option<Fingerprint>, Objection> {
     Ok(Some(fingerprint::of(&with_strict_versions(files))))
 }
 
+/// Fails if an open job cannot simply run again. A doubt hides no certain objection, since a resumed job is not checked again.
+pub(crate) fn check(job: &OldJob) -> Result<(), Objection> {
+    match (identify(job), check_meaning(job)) {
+        (Err(Objection::Doubt(_)), certain @ Err(Objection::Certain(_))) => certain,
+        (identified, meaning) => identified.and(meaning),
+    }
+}
+
+/// Whether the job has read files and kept no record of them. Another disk or parent folder leaves no trace on those.
+pub(crate) fn may_have_been_exchanged(job: &OldJob) -> bool {
+    job.input.is_none() && !find_files(&job.spec.input).is_ok_and(|files| files.is_empty())
+}
+
 /// Files that are older than the job may still have taken the place of its own, or be only some of them.
 fn check_same_files(job: &OldJob, files: &[Object], started: f64) -> Result<(), String> {
     let traces = Traces::since(started, [&job.store_url, &job.spec.output]);
@@ -72,7 +85,7 @@ fn modified_unix_seconds(file: &Object) -> f64 {
 }
 
 /// Refuses a job of format 0 if this version would take other columns than that one did.
-pub(crate) fn check_meaning(job: &OldJob) -> Result<(), Objection> {
+fn check_meaning(job: &OldJob) -> Result<(), Objection> {
     if job.format > 0 {
         return Ok(());
     }

@@ -68,7 +68,11 @@ impl Recording {
         let supersteps: u64 = cluster.history("done").supersteps.iter().map(|span| span.count).sum();
         assert_eq!(supersteps, cluster.await_done("done").superstep + 1);
         assert!(cluster.history("failed").first_error.unwrap().message.contains("bad.tsv"));
-        cluster.lockstep(&self.repeated_submission()).exited_with(0, &["no new job was started"]);
+        let (code, phrase) = match self.release {
+            "cfb7f4f" => (1, "no record of the job's files"),
+            _ => (0, "no new job was started"),
+        };
+        cluster.lockstep(&self.repeated_submission()).exited_with(code, &[phrase]);
 
         let programs =
             [("committed", "sssp --source 1"), ("running", "checksum --iterations 20000"), ("queued", "wcc")];
@@ -326,7 +330,13 @@ fn a_job_of_the_first_release_fails_if_this_version_would_take_other_columns() {
         fs::write(&input, format!("{header}\n{row}\n").replace(',', "\t")).unwrap();
         File::open(&input).unwrap().set_modified(written).unwrap();
         fs::remove_dir_all(format!("{}/coordinators", recording.store)).unwrap();
-        recording.migrate_in_place(&Site::new()).exited_with(0, &[&format!("job committed {fate}")]);
+        let site = Site::new();
+        // An input that has been touched would only hold the job.
+        let outcome = match header.ends_with("length") {
+            true => site.lockstep(&format!("store migrate --store {}", recording.store)),
+            false => recording.migrate_in_place(&site),
+        };
+        outcome.exited_with(0, &[&format!("job committed {fate}")]);
     }
 }
 
