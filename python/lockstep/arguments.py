@@ -15,7 +15,7 @@ import numpy
 import pyarrow as pa
 
 from .errors import UsageError
-from .inputs import OF_SUBGRAPH, VERTICES, Role, computed, has_default_index, is_networkx_view
+from .inputs import OF_SUBGRAPH, VERTICES, Role, computed, is_bare_column, is_networkx_view
 from .libraries import is_a
 
 
@@ -100,7 +100,7 @@ def values_of(name: str, given: Any) -> list[Any]:
             f"`{name}` takes no dictionary, because its values would be ignored; "
             f"to count all its keys alike, pass `list({name})`"
         )
-    if is_a(given, "pandas", "Series") and not has_default_index(given):
+    if is_a(given, "pandas", "Series") and not is_bare_column(given):
         raise UsageError(
             f"`{name}` is a Series with an index of its own, and only one of the two can be used; "
             f"pass `{name}.index` or `{name}.to_numpy()`, whose items all count alike"

@@ -174,6 +174,12 @@ def has_default_index(data: Any) -> bool:
     return data.index.names == [None] and data.index.equals(sys.modules["pandas"].RangeIndex(len(data)))
 
 
+def is_bare_column(series: Any) -> bool:
+    """Whether its index holds no ids. That of `value_counts` is no range, even if it is 0, 1, 2 and so on."""
+    is_a_range = series.empty or is_a(series.index, "pandas", "RangeIndex")
+    return has_default_index(series) and (is_a_range or not _may_be_ids_or_weights(series))
+
+
 def check_names(wanted: Columns, present: list[str], role: Role) -> None:
     if not present:
         raise ValueError("it has no columns")
@@ -216,8 +222,8 @@ def _weights_among(names: list[str], role: Role, columns: Columns) -> Sequence[s
 def _unnamed(values: Sequence[Any], role: Role, columns: Columns) -> pa.Table:
     if columns:
         return _named(enumerate(values), role, columns)
-    if role == EDGES:
-        _check_first_row([next(iter(it), None) for it in values])
+    if role.has_ends:
+        _check_first_row([next(iter(it), None) for it in values], role)
     if not role.required <= len(values) <= len(role.names):
         advice = f"; choose some by number, as in `{role.option}={_numbers(role.required)}`"
         raise ValueError(
@@ -227,14 +233,15 @@ def _unnamed(values: Sequence[Any], role: Role, columns: Columns) -> pa.Table:
     return _named(zip(role.names, values, strict=False), role, None)
 
 
-def _check_first_row(row: list[Any]) -> None:
+def _check_first_row(row: Sequence[Any], role: Role) -> None:
     """`csv.reader` and a spreadsheet give their header as a row, whose words would become ids."""
     words = [it for it in row if isinstance(it, str)]
-    if len(words) > 1 and {"source", "target"} <= set(naming.of(words).meanings):
+    wanted = set(role.names[: 1 + role.has_ends])
+    if len(words) >= len(wanted) and wanted <= set(naming.of(words).meanings):
         raise ValueError(
             f"its first row {tuple(row)} could be a header; if it is, pass "
-            "`pandas.DataFrame(rows[1:], columns=rows[0])`, and if it is an edge, "
-            f"pass `columns={_numbers(min(len(row), 3))}`"
+            f"`pandas.DataFrame(rows[1:], columns=rows[0])`, and if it is data, "
+            f"pass `{role.option}={_numbers(min(len(row), len(role.names)))}`"
         )
 
 
@@ -359,6 +366,9 @@ def _from_rows(rows: list[Any], role: Role, columns: Columns) -> pa.Table:
         rows = [(*row, None)[:3] for row in rows]
     elif len(widths) > 1:
         raise ValueError(f"some of its rows have {min(widths)} fields and some have {max(widths)}")
+    # A tuple is a row that someone has made, and may well begin with a vertex called `node`.
+    if not columns and not role.has_ends and isinstance(rows[0], list):
+        _check_first_row(rows[0], role)
     return _unnamed(list(zip(*rows, strict=True)), role, columns)
 
 
@@ -492,9 +502,7 @@ def _may_be_ids_or_weights(series: Any) -> bool:
 def _check_series_of_seeds(series: Any) -> None:
     """pandas makes one Series of the ids `[3, 1]` and the weights `{0: 3, 1: 1}`."""
     known, index = naming.of([series.name]), naming.of(series.index.names)
-    # The index of `value_counts` is no range, even if its ids are 0, 1, 2 and so on.
-    is_a_column = has_default_index(series) and is_a(series.index, "pandas", "RangeIndex")
-    is_unclear = _may_be_ids_or_weights(series) and not (is_a_column and known.hold_vertices[0])
+    is_unclear = _may_be_ids_or_weights(series) and not (is_bare_column(series) and known.hold_vertices[0])
     if known.hold_vertices[0] and any(series.index.names) and not any(index.hold_vertices):
         is_unclear = True
     if not has_default_index(series) if known.meanings == ["id"] else is_unclear:
@@ -508,7 +516,7 @@ def _from_series(series: Any, role: Role, columns: Columns) -> pa.Table:
     """The ids could be its values or its index."""
     if role == SEEDS:
         _check_series_of_seeds(series)
-    if role.may_be_ids and has_default_index(series) and not columns:
+    if role.may_be_ids and is_bare_column(series) and not columns:
         return _unnamed([series], role, None)
     # A column of a frame has a name, and its index is then only the frame's row labels unless it has one too.
     is_indexed_by_id = series.index.name is not None or series.name is None and not has_default_index(series)

@@ -16,6 +16,7 @@ import pyarrow.parquet as pq
 from . import arrow_types, naming
 from .errors import UnavailableError, UsageError
 from .inputs import EDGES, Columns, Role, Table, as_reader, as_stream, check_names, with_properties
+from .libraries import is_a
 from .storage import creating
 
 # Workers share a file by its row groups, and hold one at a time.
@@ -40,6 +41,9 @@ def write(table: Table, role: Role, columns: Columns, url: str, properties: Sequ
         if not columns and (of_pandas := (reader.schema.metadata or {}).get(b"pandas")):
             # pandas keeps an index that is a range only here, and it could hold the ids.
             schema = schema.with_metadata({b"pandas": of_pandas})
+        if not columns and is_a(table, "lockstep.result", "Result"):
+            # The engine then chooses its columns as it would in the job's own files.
+            schema = schema.with_metadata({b"lockstep:output": b""})
         try:
             # Ids are too varied for a dictionary to pay.
             with creating(url) as file, pq.ParquetWriter(file, schema, use_dictionary=False) as writer:

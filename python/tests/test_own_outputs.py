@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import pytest
 from sites import attempt, do
@@ -55,3 +56,29 @@ def test_text_with_a_line_break_in_a_cell_is_refused_with_its_cause(temporary: P
     job = f"lockstep run wcc --input labels --columns id,value --within text --output out {SMALL}"
     assert "write that output as Parquet" in attempt(f"{job} --report report.json").stderr
     assert json.loads(Path("report.json").read_text())["state"] == "failed"
+
+
+class Warmth(NamedTuple):
+    heat: float
+    score: float
+
+
+class Roles(NamedTuple):
+    hub: float
+    authority: float
+
+
+@pytest.mark.parametrize("kind", [Warmth, Roles])
+def test_a_result_is_read_as_its_files_are(cluster: lockstep.Connection, kind: Any) -> None:
+    @lockstep.program
+    def warm(vertex: lockstep.Vertex[kind, int], messages):
+        vertex.value = kind(1.0 + (0.0 if vertex.initial is None else vertex.initial), 100.0)
+        vertex.vote_to_halt()
+
+    first = cluster.run(warm, [(1, 2)], compile="never")
+    for initial in first, first.url:
+        if kind is Roles:
+            assert cluster.run(warm, [(1, 2)], initial=initial, compile="never").to_dict()[1]["hub"] == 2
+            continue
+        with pytest.raises(lockstep.JobError, match='"heat", its first value, or "score"'):
+            cluster.run(warm, [(1, 2)], initial=initial, compile="never")

@@ -184,3 +184,29 @@ def test_parallel_edges_are_listed_in_the_order_of_their_properties(undirected, 
     assert all(it[::2] == [weights[int(row)] for row in it[1::2]] for it in expected.values())
     for edges, mode in (frame, "always"), (frame, "never"), (tmp_path / "edges.csv", "always"):
         assert cluster.run(paired, edges, undirected=undirected, compile=mode).to_dict() == expected
+
+
+class Trip(NamedTuple):
+    target: VertexId
+    origin: int
+    destination: int
+
+
+@program(edge_properties=Trip)
+def distances(vertex: Vertex[float, int], messages):
+    vertex.value = sum([float(it.destination - it.origin) for it in vertex.edge_properties])
+    for _, weight in vertex.edges:
+        vertex.value += weight
+    vertex.vote_to_halt()
+
+
+def test_a_property_is_not_taken_for_an_end_and_a_weight_that_is_left_out_is_not_read(cluster, tmp_path):
+    trips = {"buyer": [1, 1], "seller": [2, 9], "origin": [30, 0], "destination": [34, 0]}
+    trips["weight"] = [0.5, numpy.nan]
+    pq.write_table(pa.table(trips), parquet := tmp_path / "trips.parquet")
+    pandas.DataFrame(trips).to_csv(text := tmp_path / "trips.csv", index=False, na_rep="NaN")
+    for edges in parquet, text:
+        with pytest.raises(lockstep.JobError, match='"origin" .* properties.*`columns'):
+            cluster.run(distances, edges, without=[0], compile="never")
+        found = cluster.run(distances, edges, columns="buyer,seller,weight", without=[9], compile="never")
+        assert found.to_dict() == {1: 4.5, 2: 0}

@@ -180,3 +180,16 @@ def test_a_bad_weight_fails_a_job_only_if_its_edge_stays(
     do(f"lockstep run {job} nine.csv --workers 1")
     do(f"lockstep verify {job} nine.csv")
     assert fault in attempt(f"lockstep verify {job} two.csv").stderr
+
+
+def test_neither_counts_nor_a_header_are_taken_for_ids(cluster: Connection) -> None:
+    hubs = pandas.Series([0, 0, 0, 1, 1, 5]).value_counts().head(2)
+    for option in "without", "within", "vertices":
+        with pytest.raises(UsageError, match=r"`it\.index`"):
+            cluster.wcc(EDGES, **{option: hubs})
+        with pytest.raises(UsageError, match="could be a header"):
+            cluster.wcc([("a", "b")], **{option: [["id"], ["a"]]})
+    with pytest.raises(UsageError, match="could be a header"):
+        cluster.wcc([("a", "b")], initial=[["id", "value"], ["a", "a"], ["b", "a"]])
+    with pytest.raises(UsageError, match="index of its own"):
+        cluster.bfs(EDGES, hubs)

@@ -59,7 +59,16 @@ impl PropertyReader {
             }
         };
         let request = Request::new(table, input, weights, listing.look.schema(table));
-        let request = Request { properties: names.into_iter().cloned().collect(), ..request };
+        let mut request = Request { properties: names.into_iter().cloned().collect(), ..request };
+        // The weights of the edges that stay were checked when the graph was read.
+        request.defers_weights = input.removes_vertices();
+        if let Some(name) = request.property_taken_for_an_id() {
+            return Err(Error::BadInput(format!(
+                "the column {name:?} of {} is one of the program's properties, so another may hold the ids; pass {}",
+                set.url,
+                table.option()
+            )));
+        }
         Ok(PropertyReader {
             stores: set.open()?,
             set: set.clone(),

@@ -138,11 +138,13 @@ pub(super) fn choose_fields(
 }
 
 /// Whether a job has written the file. Other users of the same library write through Arrow, which leaves its schema behind.
+/// The Python package marks a result that it has written again.
 fn is_output(metadata: &FileMetaData) -> bool {
-    metadata.created_by().is_some_and(|writer| writer.starts_with("parquet-rs "))
-        && metadata.key_value_metadata().is_none_or(Vec::is_empty)
-        && metadata.schema().name() == "schema"
-        && column_names(metadata.schema_descr()).first() == Some(&"id")
+    note(metadata, "lockstep:output").is_some()
+        || metadata.created_by().is_some_and(|writer| writer.starts_with("parquet-rs "))
+            && metadata.key_value_metadata().is_none_or(Vec::is_empty)
+            && metadata.schema().name() == "schema"
+            && column_names(metadata.schema_descr()).first() == Some(&"id")
 }
 
 /// Returns pandas' description of an index that is a range, or else null.

@@ -163,6 +163,20 @@ impl Request {
         [schema].into_iter().chain(&schema.variants).find(|it| it.file_without_names().is_some())
     }
 
+    /// Returns a property whose well-known name has made it an id, although enough other columns are there for the ids.
+    pub(crate) fn property_taken_for_an_id(&self) -> Option<&String> {
+        let Schema { names, positions, .. } = self.schema.get().filter(|_| self.names.is_empty())?;
+        let could_be_an_id = |name: &&String| {
+            !self.properties.contains(name) && !names::is_row_label(name) && !names::is_weight(name)
+        };
+        let ids = self.table.id_columns();
+        let taken = positions[..ids]
+            .iter()
+            .filter_map(|&at| names.get(at))
+            .find(|name| self.properties.contains(name));
+        taken.filter(|_| names.iter().filter(could_be_an_id).count() >= ids)
+    }
+
     /// The user's columns, from 0, if all of them are given as positions.
     pub(crate) fn positions(&self) -> Option<Vec<usize>> {
         let position = |word: &String| without(AS_POSITION, word).parse::<usize>().ok()?.checked_sub(1);
