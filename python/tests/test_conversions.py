@@ -197,8 +197,10 @@ def test_deltalake_may_have_decoded_its_paths(tmp_path: Path, monkeypatch: pytes
     rows = pa.table({"src": [1, 2, 3], "dst": [2, 3, 4], "label": ["a b", "a%20b", "é:#?/"]})
     deltalake.write_deltalake(tmp_path, rows, partition_by=["label"])
     assert outcome(lockstep.wcc, tmp_path) == {1: 1, 2: 1, 3: 1, 4: 1}
-    paths = pa.table(deltalake.DeltaTable(tmp_path).get_add_actions())["path"].to_pylist()
-    as_in_version_11 = pa.table({"path": [unquote(path) for path in paths]})
+    actions = pa.table(deltalake.DeltaTable(tmp_path).get_add_actions())
+    paths = [unquote(path) for path in actions["path"].to_pylist()]
+    times = actions["modification_time"].cast(pa.timestamp("ms"))
+    as_in_version_11 = pa.table({"path": paths, "modification_time": times})
     monkeypatch.setattr(deltalake, "__version__", "1.1.4")
     monkeypatch.setattr(deltalake.DeltaTable, "get_add_actions", lambda _: as_in_version_11)
     assert outcome(lockstep.wcc, tmp_path) == {1: 1, 2: 1, 3: 1, 4: 1}
