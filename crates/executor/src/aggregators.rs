@@ -29,6 +29,19 @@ pub fn spell(summary: &mut Summary, names: &[&str], mesh: &Mesh, plan: &Plan) ->
     Ok(())
 }
 
+/// Gives their signs to the ids in the aggregators of these `names`, which hold nothing else.
+pub fn sign(summary: &mut Summary, names: &[&str]) {
+    for (_, reported) in summary.aggregators.iter_mut().filter(|(name, _)| names.contains(&name.as_str())) {
+        let mut value = reported.to_json();
+        change_leaves(&mut value, &mut |leaf| {
+            if let Some(id) = leaf.as_u64() {
+                *leaf = id.cast_signed().into();
+            }
+        });
+        *reported = value.into();
+    }
+}
+
 fn change_leaves(value: &mut Json, change: &mut dyn FnMut(&mut Json)) {
     match value {
         Json::Array(items) => items.iter_mut().for_each(|item| change_leaves(item, change)),
@@ -57,6 +70,16 @@ pub fn bounded(mut summary: Summary) -> Summary {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn negative_ids_get_their_signs_at_any_depth_and_counts_stay_as_they_are() {
+        let nested = |id: Json| Json::from(vec![Json::from(vec![id, 2.into()]), Json::Null]);
+        let aggregators = ["ids", "counts"].map(|name| (name.into(), nested(u64::MAX.into()).into()));
+        let mut summary = Summary { aggregators: aggregators.into(), ..Summary::default() };
+        sign(&mut summary, &["ids"]);
+        assert_eq!(summary.aggregators["ids"].to_json(), nested((-1).into()));
+        assert_eq!(summary.aggregators["counts"].to_json(), nested(u64::MAX.into()));
+    }
 
     #[test]
     fn only_the_longest_aggregators_are_left_out_and_they_say_so() {

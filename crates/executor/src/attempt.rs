@@ -643,10 +643,14 @@ impl Executor {
         let mut history = history.map(join).transpose()?;
         let (of_ids, is_interpreted) =
             (&self.program_info.id_aggregators, self.job.spec.program.is_interpreted());
-        // An interpreted program's aggregators hold the strings themselves.
-        if self.has_string_ids() && !is_interpreted && !of_ids.is_empty() {
+        // An interpreted program's aggregators hold the user's ids themselves.
+        if !is_interpreted && !of_ids.is_empty() {
             for summary in history.iter_mut().chain([&mut summary]) {
-                aggregators::spell(summary, of_ids, &assignment.mesh, plan)?;
+                if self.has_string_ids() {
+                    aggregators::spell(summary, of_ids, &assignment.mesh, plan)?;
+                } else if plan.signedness == Signedness::Signed {
+                    aggregators::sign(summary, of_ids);
+                }
             }
         }
         if self.has_string_ids() || is_interpreted {
