@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use lockstep_net::Routes;
 use lockstep_protocol::JobState::{Done, Paused, Queued, Recovering, Running};
-use lockstep_protocol::{ErasureCode, FailureReason, FileName, Footprint, Fragment, JobSpec, Phase, Rank};
+use lockstep_protocol::{
+    ErasureCode, Exchange, FailureReason, FileName, Footprint, Fragment, JobSpec, Phase, Rank,
+};
 
 use crate::world::*;
 
@@ -163,6 +165,17 @@ fn a_job_that_can_run_on_one_machine_does_not_wait_for_the_network_for_ever() {
         world.assert_job(Paused, 3, "3 of 3 workers cannot reach their peers");
         world.run(3 * TIMEOUT);
         assert_eq!((world.plan().attempt.0, world.plan().members == 3), (4, stays_whole));
+    }
+}
+
+#[test]
+fn a_relayed_job_that_can_run_on_two_members_without_a_link_does_not_wait_for_ever() {
+    for (exchange, stays_whole) in [(Exchange::Relayed, false), (Exchange::Direct, true)] {
+        let mut world = World::on_machines(4, 4, JobSpec { exchange: Some(exchange), ..spec("out", 4) });
+        (0..3).for_each(|_| lose_the_network_between_machines(&mut world));
+        world.assert_job(Paused, 3, "4 of 4 workers cannot reach their peers");
+        world.run(3 * TIMEOUT);
+        assert_eq!((world.plan().attempt.0, world.plan().members == 4), (4, stays_whole));
     }
 }
 

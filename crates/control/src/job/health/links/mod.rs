@@ -78,9 +78,7 @@ impl Links {
         } else if context.io.has_reached(since + context.config.failure_timeout * OUTAGE_PAUSE_TIMEOUTS) {
             // A few broken links can leave most of a few members alone. The ends are blamed if other workers can show that, or if
             // the job can do without any of these links.
-            let routes = attempt.routes();
-            let is_apart = |&rank: &Rank| routes.is_one_machine() || !routes.share_a_machine(Rank(0), rank);
-            let needs_a_link = !placer.can_spare(&Vec::from_iter(attempt.ranks().skip(1).filter(is_apart)));
+            let needs_a_link = !placer.can_spare(&ends_of_all_links(attempt));
             return (needs_a_link && placer.newcomers(1, &|_| true).is_empty()).then(|| Ok(Vec::new()));
         } else {
             Err(format!(
@@ -122,4 +120,20 @@ impl Links {
     fn suspects_newcomers(&self, complaints: &[Complaint], case: &Case) -> bool {
         self.newcomers.are_involved(complaints, case.attempt) && self.broken.persist(complaints, case, 1)
     }
+}
+
+/// Returns members without which none of the attempt's links leaves a site. Members that speak only through relays have no link, so
+/// nothing is known against keeping them together.
+fn ends_of_all_links(attempt: &LiveAttempt) -> Vec<Rank> {
+    let (routes, mut kept) = (attempt.routes(), Vec::new());
+    let crosses = |a: Rank, b: Rank| {
+        (routes.is_one_machine() || !routes.share_a_machine(a, b))
+            && (routes.has_trunks() || routes.hop(a, b).is_some())
+    };
+    let is_an_end = |&rank: &Rank| {
+        let is_linked = kept.iter().any(|&other| crosses(other, rank));
+        kept.extend((!is_linked).then_some(rank));
+        is_linked
+    };
+    attempt.ranks().filter(is_an_end).collect()
 }
