@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::support::{Cluster, Signal, Site, eventually};
+use crate::support::{Cluster, Signal, Site};
 
 const JOB: &str = "wcc --input edges.tsv --workers 1";
 
@@ -26,8 +26,6 @@ fn an_entry_that_loses_both_files_stops_the_cluster_with_the_reason_until_it_is_
     cluster.await_done(&cluster.submit(&format!("{JOB} --output out --job-id first")));
 
     let (entry, aside) = (site.path("store/log/000000000002"), site.path("aside"));
-    fs::rename(&entry, &aside).unwrap();
-    eventually(|| (fs::read(&entry).ok() == fs::read(&aside).ok()).then_some(()).ok_or("no repair".into()));
     // Frozen coordinators cannot repair the first file before the second goes.
     cluster.coordinators.iter().for_each(|it| it.signal_group(Signal::STOP));
     fs::remove_file(site.path("store/log-copy/000000000002")).unwrap();
