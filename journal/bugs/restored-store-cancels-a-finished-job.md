@@ -17,4 +17,4 @@ That remainder is a choice between two promises. A restored log is a valid earli
 
 **Test.** `test_a_restored_store_does_not_cancel_a_finished_job_whose_disk_is_away`, and `a_restored_job_that_had_finished_keeps_its_output_if_it_is_cancelled_while_its_disk_is_away_for_long`.
 
-**Later.** A store that `store backup` has copied [knows that it is restored](../backups-that-prove-themselves.md), and its jobs wait for that look without a limit. The token file lets a user vouch for a folder that is gone for good. See `a_store_that_knows_it_is_restored_never_calls_a_finished_job_cancelled_or_failed`. The limit remains for copies by hand.
+**Later.** A store that `store backup` has copied [knows that it is restored](../backups-that-prove-themselves.md), and its jobs wait for that look without a limit. The cancellation of a held one is refused meanwhile. The token file lets a user vouch for a folder that is gone for good. See `a_store_that_knows_it_is_restored_never_calls_a_finished_job_cancelled_or_failed`. The limit remains for copies by hand.

@@ -192,7 +192,7 @@ impl Leader {
         self.held_jobs.retain(|(id, _)| ledger.jobs[id].is_held);
         let submitted = ledger.open_records().skip(self.jobs.len());
         self.jobs
-            .extend(submitted.map(|record| Job::new(&self.io, config, ledger, record, record.is_resumed)));
+            .extend(submitted.map(|record| Job::new(&self.io, config, ledger, record, record.is_shared())));
         self.history_recorders.retain_mut(HistoryRecorder::linger);
     }
 

@@ -27,6 +27,11 @@ pub(crate) async fn check_unfinished(io: &Io, output: &Output, key: JobKey) -> R
     if is_finished { Err(output.holds_a_result()) } else { Ok(()) }
 }
 
+/// Gives an outage unless this machine sees the folder that the job was submitted with.
+pub(crate) async fn check_in_sight(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
+    output.is_claimed_by(io, key).await.map(drop).map_err(Error::unavailable)
+}
+
 /// Refuses if the job's claim is that of another store, in which a coordinator is still at work. It watches that store's
 /// beacons for as long as one may yet change, so the caller must set a deadline.
 pub(crate) async fn check_stopped(

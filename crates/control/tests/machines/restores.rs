@@ -405,6 +405,24 @@ fn a_store_that_knows_it_is_restored_never_calls_a_finished_job_cancelled_or_fai
 }
 
 #[test]
+fn an_adopted_backup_does_not_cancel_a_held_job_while_its_output_is_out_of_sight() {
+    let mut world = restored_after_the_end(true);
+    log_adoption(&mut world, "/store");
+    log_alone(&mut world, "/store", Entry::Restored { dates: Default::default() });
+    let cancel = |world: &mut World| {
+        let request = world.send(1, Request::Cancel(id("job").into()));
+        world.run(2 * TIMEOUT);
+        world.reply(request).expect("it is answered")
+    };
+    mount_late(&mut world, |world| assert_refused(cancel(world), "may have finished"));
+    assert_refused(cancel(&mut world), "committed");
+    assert_eq!(
+        (world.status().state, world.storage.under("/data")),
+        (Done, WHOLE_OUTPUT.map(String::from).to_vec())
+    );
+}
+
+#[test]
 fn a_restored_job_whose_output_is_gone_for_good_is_cancelled_once_its_user_vouches_for_the_folder() {
     let mut world = restored_after_the_end(false);
     log_alone(&mut world, "/store", Entry::Restored { dates: Default::default() });

@@ -13,7 +13,8 @@ use crate::io::{Io, Task};
 use crate::ledger::{Entry, JobEvent, JobRecord};
 use crate::output::{Output, original};
 
-/// The copy's machine may not reach the output or the original at all. After this time the operator's word counts.
+/// The copy's machine may not reach the output or the original at all. After this time the operator's word counts,
+/// unless the store knows that it comes from a backup.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Decides on the request, if it changes the job.
@@ -30,12 +31,24 @@ pub(super) fn rule(
         _ => return None,
     };
     let may_be_own = !resumes && !record.is_copied;
+    // A job from a backup has most likely finished, so only its output can let it be cancelled.
+    let needs_sight = !resumes && record.is_restored;
     let start = || {
         let (config, output, key) = (config.clone(), Output::of(record), record.key);
         Task::start(io, |io| async move {
+            let silence = || Err(Error::unavailable("the output does not answer"));
+            if needs_sight {
+                let look = async {
+                    original::check_unfinished(&io, &output, key).await?;
+                    original::check_in_sight(&io, &output, key).await
+                };
+                io.within(LOOK_TIMEOUT, look).await.unwrap_or_else(silence)?;
+            }
             if may_be_own {
-                let outcome = io.within(LOOK_TIMEOUT, original::check_own(&io, &config, &output, key)).await;
-                return outcome.unwrap_or_else(|| Err(Error::unavailable("the output does not answer")));
+                return io
+                    .within(LOOK_TIMEOUT, original::check_own(&io, &config, &output, key))
+                    .await
+                    .unwrap_or_else(silence);
             }
             let outcome = match resumes {
                 true => io.within(LOOK_TIMEOUT, original::check_stopped(&io, &config, &output, key)).await,
@@ -50,6 +63,10 @@ pub(super) fn rule(
         (Some(Err(error)), true) => {
             SubmissionDecision::TellIfStillLeading(Reply::Refused(Refusal::Other, error.to_string()))
         }
+        (Some(Err(Error::Unavailable(why))), false) if needs_sight => {
+            let why = format!("job {id} may have finished since the backup, so it stays held: {why}");
+            SubmissionDecision::TellIfStillLeading(Reply::Refused(Refusal::Other, why))
+        }
         // The leader then removes what the job has left in its output, and ends it.
         (Some(Ok(())), _) if may_be_own => {
             let events = vec![JobEvent::Stopping { state: JobState::Cancelled, reason: None }];
@@ -57,7 +74,9 @@ pub(super) fn rule(
         }
         (Some(Ok(())), true) => SubmissionDecision::Log(Entry::Resumed { id }),
         // A job that the original has finished is then done by its receipt, and its cancellation is refused.
-        (Some(Err(_)), false) if record.is_copied => SubmissionDecision::Log(Entry::Resumed { id }),
+        (Some(Err(_)), false) if record.is_copied || record.is_restored => {
+            SubmissionDecision::Log(Entry::Resumed { id })
+        }
         (Some(_), false) => {
             let mut tally = Box::new(record.tally.clone());
             let status = &mut tally.status;
