@@ -71,7 +71,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [slow-disks](slow-disks.md): A paged superstep reads far ahead, skips sinks, and folds batches as they come in a fixed order.
 - [tape](tape.md): Supersteps read tiles of edges from pages, which lie in memory or on scratch, so there is one edge loop.
 - [communities](communities.md): A crawl whose ids hide its sites is renumbered by label propagation, for long jobs and in `prepare`.
-- [changes](changes.md): Where histories do not fit, PageRank rounds at its senders and sends only the changes. It has the proof.
+- [changes](changes.md): Where histories do not fit, PageRank rounded at its senders and sent only the changes. It has the proof, and why that was deleted.
 - [sorting-strings](sorting-strings.md): String ids are sorted by words, and each split still numbers its own.
 - [hashed-at-scale](hashed-at-scale.md): What a rehearsal of the hashed Lean job found, and why one machine seeks communities less often.
 - [move-then-number](move-then-number.md): A crawl's edges move to their communities under their names, and only distinct names ask for ids.
@@ -103,6 +103,8 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [shipping-programs](shipping-programs.md): The executor joins the attempt first, then fetches a user's binary from the store and becomes it.
 - [interpreter](interpreter.md): What cannot be compiled runs in batches, in a Python process for each thread, and not in an embedded Python.
 - [python-programs](python-programs.md): A Python function is compiled, with numba's types and our own checked operations, not run in batches.
+- [kept-objects](kept-objects.md): An interpreted program keeps its own objects as pickles, and an annotation shapes only the output.
+- [real-string-ids](real-string-ids.md): An interpreted program has the real strings, and a compiled one runs on them only if it cannot tell.
 - [python-package](python-package.md): The package is plain Python that drives the command, not an extension module.
 - [wheel](wheel.md): Zig links the wheel against an old glibc, and its LLD links Python programs, so users need no compiler.
 - [networkx](networkx.md): The backend converts no graph ahead of a call, and declines what Lockstep would answer differently.
@@ -145,6 +147,10 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [noticing-failures](noticing-failures.md): A member that neither the coordinator nor any peer hears is given up in a second, and that time adapts to the silences seen.
 - [handover](handover.md): When SIGTERM takes more workers than a job can spare, it orders a checkpoint, and the job waits for it no longer than a rollback would cost.
 - [log-and-leadership](log-and-leadership.md): Safety rests on a create-only log alone, with no lease; beacons only decide when to take over.
+- [second-copy-of-the-log](second-copy-of-the-log.md): Each entry has two files, and the leader scrubs and repairs all of them.
+- [backups-that-prove-themselves](backups-that-prove-themselves.md): A backup reads its copy as a coordinator would, and marks it as a copy.
+- [checks-of-the-edges](checks-of-the-edges.md): Each plan compares the edges that were read with those that were built, and each restore a digest of them.
+- [protecting-the-graph](protecting-the-graph.md): A graph that took long to make is coded over the peers, as a checkpoint is.
 - [store-identity](store-identity.md): A store lists its URLs, and a copy is refused until it is adopted, which holds its open jobs.
 - [retries](retries.md): A retry is a new job that takes the id of one that has failed, with a key and a folder of its own.
 - [migrations](migrations.md): An old store is converted by appending one object to its log, and real builds of each release wrote the fixtures.

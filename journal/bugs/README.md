@@ -6,14 +6,16 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
+- [Reading a package's object failed the job](reading-a-packages-object-failed-the-job.md)
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
 - [Shares can move, and a worker can leave, for a busy host's noise](shares-can-move-for-noise.md)
 - [Three gaps in the memory limit](three-gaps-in-the-memory-limit.md)
 - A member that takes in only a few kilobytes a second can get a sound worker evicted. This has no page and no test yet.
-- [A string id is in no set of strings that a call has made](a-string-id-was-in-no-set-of-strings.md)
 
 ## Documented limits
 
+- [A change in place to a value's array was lost](a-change-to-a-values-array-was-lost.md)
+- [A change to a private attribute or a cached property went unnoticed](a-change-passed-for-a-cache.md)
 - [The doctor overrates a slow link if the workers lack cores](the-doctor-overrates-a-link-on-busy-cores.md)
 - [A worker that gets no processor time for a failure timeout is taken for lost](a-starved-worker-is-taken-for-lost.md)
 - [A sound machine gets a smaller share if the job's messages fill its link from the first moment](a-full-link-passes-for-a-slow-one.md)
@@ -26,7 +28,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [A backup passes for a store that was moved before moves were counted](a-move-that-was-not-counted-lets-a-backup-pass.md)
 - [A backup from before a move passes for its store](a-backup-from-before-a-move-passes-for-its-store.md)
 - [A job that an early release finished after a backup fails or is cancelled in that backup](finished-job-of-an-early-release-has-no-receipt.md)
-- [A migration passes an input that an older file has replaced](a-migration-passes-an-input-with-an-older-time.md)
 - [A lost reply from S3 leaves an incomplete upload](a-lost-reply-leaves-an-incomplete-upload.md)
 - [An incomplete input gives a finished job](incomplete-input-gives-a-done-job.md)
 - [Damage to a file without checksums gives another graph](damage-without-a-checksum-gives-another-graph.md)
@@ -49,6 +50,9 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Lost data
 
+- [One bad entry of the log stopped the cluster, or spoilt every backup](one-bad-entry-spoils-every-backup.md)
+- [A lost index freed the id of a finished job](lost-index-frees-an-id.md)
+- [A pause for an urgent job wiped the aggregators' history](a-pause-wipes-the-aggregators-history.md)
 - [A launcher can found a second store on a node that lacks the disk](launcher-founds-a-second-store.md)
 - [The first row of an output passes for a header](the-first-row-of-an-output-passes-for-a-header.md)
 - [A coordinator that starts while its store's disk is away uses the folder under it, unless `/etc/fstab` lists the disk](unlisted-disk-of-a-store-is-not-missed.md)
@@ -134,11 +138,34 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Wrong answers
 
+- [A migration passes an input that an older file has replaced](a-migration-passes-an-input-with-an-older-time.md)
+- [A string id is in no set of strings that a call has made](a-string-id-was-in-no-set-of-strings.md)
+- [`--min-weight` depended on an edge's file, and filtered nothing without weights](the-least-weight-depends-on-the-file.md)
+- [A file that SNAP calls undirected was followed one way](snaps-undirected-graph-is-followed-one-way.md)
+- [Workers had other settings, other versions of packages and another seed of `hash`](settings-and-versions-differed-on-the-workers.md)
+- [A Rust program's negative ids came back unsigned](rusts-negative-ids-come-back-unsigned.md)
+- [Parallel edges got each other's properties](parallel-edges-got-each-others-properties.md)
+- [`to_pandas` rounded the ids of a column that had a null](pandas-rounds-ids-beside-a-null.md)
+- [A user's own module stayed behind, or was refused for what it did not use](own-modules-stayed-behind.md)
+- [Values and messages were rebuilt from their annotations](objects-were-rebuilt-from-their-annotations.md)
+- [Messages and minima followed another order than Python's](messages-came-in-the-order-of-their-packed-form.md)
+- [`louvain` merged all groups of a dense two-sided graph](louvain-merges-all-groups-of-a-two-sided-graph.md)
+- [Large integers were rounded under `int | float`, and in `initial`](large-integers-were-rounded-to-floats.md)
+- [A first value ignored its defaults, or shared one draw of its factory](first-values-ignored-their-constructors.md)
+- [`--distinct` left a neighbour twice in a program that declares itself undirected](distinct-leaves-repeats-in-an-undirected-program.md)
+- [Counts, a header and a property passed for ids, and a result gave another field](counts-headers-and-properties-pass-for-ids.md)
+- [Classes and enums changed on their way to the workers](classes-changed-on-their-way-to-the-workers.md)
+- [The rule of any two names read labels and counts as the ends of edges](any-two-names-read-labels-and-counts-as-edges.md)
+- [Compiled code updated an item otherwise than Python does](an-updated-item-was-evaluated-otherwise.md)
+- [A list for a program in a file was split at its commas](a-list-for-a-file-is-split-at-its-commas.md)
+- [A list of URLs with their statuses left nothing out](a-line-of-several-cells-is-one-id.md)
+- [Routes within a limit of -0.0 lost their rows](a-limit-of-minus-zero-loses-rows.md)
+- [A kept library had last night's constant](a-kept-library-had-an-old-constant.md)
+- [A job's output in text was read by position, so distances became vertices](a-jobs-text-is-read-by-position.md)
+- [A constant was no longer itself in the next superstep](a-constant-became-a-copy-of-itself.md)
 - [A compiled `key=` with a loop of its own read that loop's item](a-key-read-the-item-of-its-own-loop.md)
-- [A change in place to a value's array was lost](a-change-to-a-values-array-was-lost.md)
 - [A subgraph's table with two ids on its only line lost the second](two-ids-on-a-line-lost-the-second.md)
 - [The number of a string id passed for its text](a-string-ids-number-passed-for-its-text.md)
-- [A change to a private attribute or a cached property went unnoticed](a-change-passed-for-a-cache.md)
 - [A deque lost its bound, and a defaultdict its default](a-deque-lost-its-bound.md)
 - [A change to a function's attribute, an iterator or a NetworkX graph went unnoticed](three-kinds-of-global-changed-unnoticed.md)
 - [A master step that drew a random number gave each worker another](each-worker-drew-its-own-broadcast.md)
@@ -332,6 +359,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Starting over
 
+- [`cdlp --distinct` cut other partitions after a loss, and started over](distinct-cuts-other-partitions-and-starts-over.md)
 - [A crash that is its machine's fault fails a job in its first minute](a-machines-crash-fails-a-young-job.md)
 - [A job does not wait for leavers that return moments apart](late-leaver-is-not-awaited.md)
 - [A paused job can keep single copies of its checkpoint for as long as the pause lasts](paused-job-stays-one-loss-from-the-start.md)
@@ -505,6 +533,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Security
 
+- [`token` printed the live token from a copy of the store](copy-of-a-store-gives-the-token.md)
 - [A link in an input lends its maker the rights of the cluster](a-link-lends-the-clusters-rights.md)
 - [A store or a temporary folder below another user's link was refused](a-store-below-another-users-link-is-refused.md)
 - [A link in an input folder showed the first line of a private file on the API](a-link-in-the-input-shows-private-files.md)
@@ -529,6 +558,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Hangs
 
+- [A frozen interpreter hung its job](a-frozen-interpreter-hung-its-job.md)
 - [A worker that is too small for a job keeps it trying a checkpoint](a-small-worker-vouches-for-a-checkpoint.md)
 - [A client on a third mount of an earlier release's store names its files by the leader's alias](a-third-mount-of-an-earlier-releases-store.md)
 - [A client names its files by the leader's mount, which a move has retired](a-client-follows-a-leader-to-a-retired-url.md)
@@ -640,6 +670,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Memory
 
+- [A batch of small calls did not fit the memory](a-batch-of-small-calls-did-not-fit.md)
 - [An interpreted vertex that was too large paused its job after a loss](an-oversized-interpreted-vertex-pauses-after-a-loss.md)
 - [A lost worker failed a job whose call had fitted](a-loss-fails-a-job-whose-call-fitted.md)
 - [Edges that are added in one partition take a worker past its memory limit](added-edges-pass-the-memory-limit.md)
@@ -672,7 +703,26 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
-- [Reading a package's object failed the job](reading-a-packages-object-failed-the-job.md)
+- [`wait` failed during a restore](wait-fails-during-a-restore.md)
+- [`verify` rejected right communities because of the order of the ids](verify-rejects-louvain-for-the-order-of-ids.md)
+- [`to_spark` failed for JSON, nested unsigned ids and a field called `Id`](to-spark-fails-for-json-and-nested-ids.md)
+- [`Harness` ran an undirected program on directed edges](the-harness-runs-an-undirected-program-one-way.md)
+- [Root could not restore an emptied store](root-cannot-restore-a-store.md)
+- [A restore from a bucket revived every expired job](restore-revives-expired-jobs.md)
+- [A restore failed a job whose input lay in the store](restore-fails-a-job-whose-input-is-in-the-store.md)
+- [Readers of an expired job stalled the leader](readers-of-an-expired-job-stall-the-leader.md)
+- [A class that was defined again gave "expected State, found State"](expected-state-found-state.md)
+- [The backup of a busy store filled its disk](backup-of-a-busy-store-fills-its-disk.md)
+- [A backup gave up at its second short outage](backup-gives-up-at-its-second-outage.md)
+- [An unchanged script was refused as other code](an-unchanged-script-was-other-code.md)
+- [An interrupted interpreter finished its partition](an-interrupted-interpreter-finished-its-partition.md)
+- [A CSV of names was not told of `--ids string`](a-word-among-ids-gets-no-advice.md)
+- [The weight of an edge that `--without` leaves out failed the job](a-weight-that-is-left-out-fails-the-job.md)
+- [A wait for a core passed for slowness, and sound workers left](a-wait-for-a-core-passes-for-slowness.md)
+- [A Delta table at `abfss://` was a bad line, and one that gained its weights was told to drop them](a-table-at-abfss-is-a-bad-line.md)
+- [A slow machine stayed with one partition, and held every superstep up](a-slow-machine-stays-with-one-partition.md)
+- [A program with a slice could not be shipped from Python 3.14](a-slice-could-not-be-shipped.md)
+- [A mistyped `--pairs` was told to give a `--source`](a-mistyped-option-is-told-to-give-another.md)
 - [A local cluster refused its own job, because one of its workers was late](a-local-cluster-refuses-its-own-job.md)
 - [A job that was submitted again read the top of every input file](a-resumed-job-reads-its-headers-again.md)
 - [A late report of a crash cost an attempt](a-late-report-of-a-crash-costs-an-attempt.md)
