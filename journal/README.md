@@ -104,6 +104,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [interpreter](interpreter.md): What cannot be compiled runs in batches, in a Python process for each thread, and not in an embedded Python.
 - [python-programs](python-programs.md): A Python function is compiled, with numba's types and our own checked operations, not run in batches.
 - [kept-objects](kept-objects.md): An interpreted program keeps its own objects as pickles, and an annotation shapes only the output.
+- [shipping-python](shipping-python.md): A user's own modules travel by value, and workers must have the submitter's packages and settings.
 - [real-string-ids](real-string-ids.md): An interpreted program has the real strings, and a compiled one runs on them only if it cannot tell.
 - [python-package](python-package.md): The package is plain Python that drives the command, not an extension module.
 - [wheel](wheel.md): Zig links the wheel against an old glibc, and its LLD links Python programs, so users need no compiler.

@@ -1,28 +1,56 @@
-# Shipping the submitter's whole program
+# Shipping a user's program, and stopping one that goes wrong
 
-## The problem
+Only the chosen options were built. The others were set aside on the arguments given, not on measurements.
 
-The pickle of a function was taken for the program. But a program is also the modules that it imports as it runs, the hooks of its classes, the settings of its process and the versions of its packages.
-Each of those gave a job that was done with another answer than the script's own.
+## Who fetches a user's binary
 
-## The choice
+**Problem.** The example's release binary is 29.5 MB, and 170 MB with this workspace's line tables. A member that has made no
+link within the failure timeout is reported by its peers and evicted, and a store may be down for much longer than that.
 
-Own modules travel by value, and become real modules on the workers. A module is made empty and then filled, so cycles of imports work. A variable that cannot be pickled fails only the call that reads it.
+1. *The worker fetches, and then starts the binary.* It would have to make up its executor's signs of life, and meanwhile nobody
+   answers the peers that have the binary already. A spare is always in that position.
+2. *The coordinator holds an attempt until all have the code.* A new state in `control` and in the simulator, and one more round trip.
+3. *The ordinary executor joins the attempt, fetches, and calls `exec`.* Chosen. The binary inherits the worker's channel and the
+   links. That is safe because nothing is read from a link before the first round, and only whole pings are written.
+   Neither the worker nor the coordinator knows that it happened, and waiting for the store is the same code as for any other file.
+   Since links have had TLS, [the binary makes them itself](authentication.md).
 
-Shipping source files and importing them on the workers was tried first. Three things that had worked went wrong in silence: a `config.FACTOR = 3` in the script, the identity of an imported constant,
-and a constant that is drawn at import. It would not serve what a script or a notebook defines itself, either.
+On a graph of two edges, four workers and a folder, loading took 13 to 24 ms with a built-in program and 76 to 155 ms with a binary of
+29 MB (five runs each, on a busy machine). In 40 jobs on 12 workers with relayed exchange, 67 executors were killed within 160 ms or so of the
+submission, which is about when they hand over. All 40 gave the same bits, and no worker was evicted.
 
-| Part | How it reaches a worker |
-|---|---|
-| A module that a function imports | It is imported at submission. Workers refuse any other that is not installed |
-| Hooks of classes and metaclasses | They are set after all has been loaded, so they do not run twice |
-| Settings | One table has the context of `decimal`, NumPy's handling of errors, two limits of Python and the levels of loggers |
-| Packages | A worker compares the versions of those that the program reaches. Finding them costs the submitter about 0.3 s |
-| The seed of `hash` | It cannot, since it is set before Python starts |
+**Versions.** A number that people must raise gets forgotten, so the protocol's version is a hash of that crate's source. The worker
+asks the binary for it before `exec`, which also turns a missing shared library into the loader's own message. That alone would
+not do: the same binary is the client, and a coordinator may be unable to read its request. So the beacon has the version too.
+The worker has since come to ask for [a hash of all the source](builds.md).
 
-## Wrong guesses
+## Finding the vertex
 
-- The prototype refused any program that called `hash` and had a container. That included `hash((vertex.id, seed))` beside a list of seeds, which is the same in every process. Now only the call that hashes text fails.
-- It kept no library for a program with a class of its own, which would have compiled such programs on every run. Hashing the attributes that the functions read is enough.
-- It wrote a set as a persistent id that held its sorted items. An item that leads back to its set would then have been loaded into half a set.
-- The workers' guard of imports asked `sysconfig` for the standard library's folder. On Python 3.15 that imports a module, and so called the guard again.
+**Problem.** A crash or an endless loop must be blamed on a vertex, and the per-vertex loop must get no slower.
+
+Both engines already noted the current vertex, for panics. That note became a relaxed atomic store to a word that another thread can read.
+The worry was that the compiler could no longer drop the store, or move loads past it. It does not show. Seconds of computing, the median of five
+alternating runs on one worker of one thread, on a busy machine; the graphs are roads, so that vertices count for much:
+
+| | Before | After |
+|---|---|---|
+| `pagerank`, scale 18, 500 iterations | 1.001 | 0.990 |
+| `sssp`, scale 21, settling | 0.277 | 0.267 |
+| The Katz example, scale 18, 500 iterations, with the guard's thread | 0.777 | 0.792 |
+
+The slowest of five runs was up to 1.7 times the fastest, so none of these differences means anything.
+
+**Crashes.** A signal handler could write the report itself, but not safely: another thread may be halfway through a message on the same
+channel, and naming a vertex allocates. So the handler only records its thread and sleeps, and the guard's thread reports. The kernel says
+who sent a signal, so `kill -SEGV` from outside is still a lost executor.
+
+**Time.** The clock would blame a program for a paused machine, and CPU time alone would never notice a call that sleeps. So a call's
+length is its thread's CPU time, plus a tick for each look that finds the thread asleep. A call can also sleep in the engine, when it
+sends to a peer that is not reading; that is marked and not counted. Without the mark,
+`a_call_that_waits_for_a_paused_peer_is_not_taken_for_stuck` fails.
+
+At first only the per-vertex function and the master step were timed, and an endless loop in `along_edge` held its workers for good.
+A store for each edge is out of the question, so each item of the engine's parallel work is timed as a whole.
+
+**Memory.** A limit on address space would count what is reserved and never touched, and a counting allocator would put a shared
+counter in every allocation and miss a library's own `malloc`. So the guard reads the process's resident memory.

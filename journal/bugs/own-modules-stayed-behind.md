@@ -6,7 +6,7 @@
 
 **Cause.** Only the objects that a function referred to were pickled, and a module was made of all its variables at once.
 
-**Fix.** [The submitter's program now travels whole](../shipping-programs.md). Own modules are imported at submission and become real modules on the workers, which import no other module that is not installed.
+**Fix.** [The submitter's program now travels whole](../shipping-python.md). Own modules are imported at submission and become real modules on the workers, which import no other module that is not installed.
 
 **Test.** `test_the_workers_give_what_the_script_itself_does`, `test_a_worker_imports_no_old_copy_of_an_own_module` and `test_what_cannot_travel_is_named_when_it_is_used`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing of the submitting process travelled but the program's objects and the names of its packages.
 
-**Fix.** [The submitter's program now travels whole](../shipping-programs.md), with a table of settings and the versions of the packages that it reaches. The seed cannot travel, so `hash` of anything but numbers fails if the program has data that may hold hashes.
+**Fix.** [The submitter's program now travels whole](../shipping-python.md), with a table of settings and the versions of the packages that it reaches. The seed cannot travel, so `hash` of anything but numbers fails if the program has data that may hold hashes.
 
 **Test.** `test_the_workers_give_what_the_script_itself_does`, `test_a_logger_has_the_level_that_the_script_gave_it`, `test_a_worker_says_which_version_it_has_of_a_package` and `test_what_cannot_travel_is_named_when_it_is_used`.
 
