@@ -32,8 +32,9 @@ GRAPHALYTICS = os.environ.get("LOCKSTEP_GRAPHALYTICS")
 # So are the tests in these modules that mount a file system, which not every machine allows.
 MOUNTING_MODULES = "storage::mounts::", "storage::full_disks::"
 MOUNT = "unshare --map-root-user --mount mount -t tmpfs tmpfs /tmp"
-# These start so many workers that they starve the tests beside them, so each takes half of the slots.
+# These start so many workers or threads that they starve other tests, so each takes half of the slots.
 CROWDED_TESTS = (
+    "documents::benchmark::the_scripts_for_separate_machines_verify_a_series_and_confirm_its_faults",
     "recovery::guests::",
     "recovery::replay::",
     "recovery::relays::a_job_with_trunks_outlives_a_killed_gateway_and_a_frozen_machine",
