@@ -459,12 +459,29 @@ def test_a_restore_holds_a_job_whose_input_is_too_large_to_have_been_hashed(site
     do("lockstep wait ranks --store store")
 
 
-def test_a_restore_holds_a_job_that_names_a_result_in_the_store_by_its_path(site: Site) -> None:
+@pytest.mark.parametrize("edges", ["store/clients/earlier", "list:files.txt"])
+def test_a_restore_holds_a_job_that_names_a_result_in_the_store_by_its_path(site: Site, edges: str) -> None:
     leader = site.lead()
     os.makedirs("store/clients/earlier")
     Path("store/clients/earlier/edges.tsv").write_text("1 2\n")
-    submit("wcc --input store/clients/earlier")
+    Path("files.txt").write_text(os.path.abspath("store/clients/earlier/edges.tsv"))
+    submit(f"wcc --input {edges}")
     back_up()
     os.utime("backup/clients/earlier/edges.tsv", (0, 0))
     site.restore(leader)
     await_hold()
+
+
+@pytest.mark.parametrize("verb", ["resume", "cancel"])
+def test_a_finished_job_that_a_restore_holds_for_its_input_is_found_done(site: Site, verb: str) -> None:
+    leader = site.lead()
+    Path("store/edges.tsv").write_text("1 2\n")
+    submit("wcc --input store/edges.tsv")
+    back_up()
+    site.work()
+    do("lockstep wait ranks --store store")
+    os.utime("backup/edges.tsv", (0, 0))
+    site.restore(leader)
+    await_hold()
+    attempt(f"lockstep {verb} ranks --store store")
+    do("lockstep wait ranks --store store")

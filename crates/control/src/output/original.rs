@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{Beacon, JobKey};
+use lockstep_protocol::{Beacon, JobKey, StorageFault};
 use lockstep_store::Error;
 use lockstep_store::outputs::MOST_CLAIM_BYTES;
 
@@ -29,7 +29,15 @@ pub(crate) async fn check_unfinished(io: &Io, output: &Output, key: JobKey) -> R
 
 /// Gives an outage unless this machine sees the folder that the job was submitted with.
 pub(crate) async fn check_in_sight(io: &Io, output: &Output, key: JobKey) -> Result<(), Error> {
-    output.is_claimed_by(io, key).await.map(drop).map_err(Error::unavailable)
+    match output.is_claimed_by(io, key).await {
+        Err(error) if hides_output(&error) => Err(Error::unavailable(error)),
+        _ => Ok(()),
+    }
+}
+
+/// Whether a finished output may lie behind this error. A new machine may not have its rights yet, but a bucket that is gone has nothing.
+pub(crate) fn hides_output(error: &Error) -> bool {
+    matches!(error, Error::Unavailable(_) | Error::Refused(_)) && error.fault() != StorageFault::NoBucket
 }
 
 /// Refuses if the job's claim is that of another store, in which a coordinator is still at work. It watches that store's

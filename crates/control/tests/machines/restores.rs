@@ -405,6 +405,20 @@ fn a_store_that_knows_it_is_restored_never_calls_a_finished_job_cancelled_or_fai
 }
 
 #[test]
+fn a_store_that_knows_it_is_restored_outlasts_a_refusal_of_a_finished_jobs_output() {
+    let mut world = restored_after_the_end(false);
+    log_alone(&mut world, "/store", Entry::Restored { dates: Default::default() });
+    world.storage.meddler =
+        Some(|url, _| url.starts_with("/data").then(|| Err(Error::refused("access denied"))));
+    world.add_coordinator();
+    world.run(120 * SECOND);
+    assert!(!world.status().state.has_ended());
+    world.storage.meddler = None;
+    world.run(4 * TIMEOUT);
+    assert_eq!(world.status().state, Done);
+}
+
+#[test]
 fn an_adopted_backup_does_not_cancel_a_held_job_while_its_output_is_out_of_sight() {
     let mut world = restored_after_the_end(true);
     log_adoption(&mut world, "/store");

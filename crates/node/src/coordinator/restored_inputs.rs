@@ -7,9 +7,10 @@ use std::path::Path;
 
 use lockstep_control::ledger::{Entry, JobEvent, JobRecord, Stage};
 use lockstep_control::log;
-use lockstep_protocol::{PinnedInput, SubmittedInput};
+use lockstep_formats::Listing;
+use lockstep_protocol::{Fingerprint, PinnedInput, SubmittedInput};
 use lockstep_store::outputs::if_readable;
-use lockstep_store::{Error, Result, Store, cluster, real_url};
+use lockstep_store::{Bytes, Error, Result, Store, cluster, real_url};
 
 use crate::inspector::{self, Finding, Question};
 use crate::operations::Operations;
@@ -32,7 +33,15 @@ pub(super) fn hold_their_jobs(store: &Store) -> Result<()> {
     };
     let root = real_url(store.url())?;
     let is_inside = |url: &String| real_url(url).is_ok_and(|real| Path::new(&real).starts_with(&root));
-    let reads_the_store = |job: &&JobRecord| lockstep_formats::urls_of(&job.spec.input).iter().any(is_inside);
+    // A `list:` or a link may lead into the store too, which only the job's listing shows.
+    let lists_the_store = |job: &JobRecord| {
+        let listing = Listing::from_bytes(&listing_of(store, job));
+        listing.is_ok_and(|listing| listing.files().iter().any(|file| is_inside(&file.path)))
+    };
+    let reads_the_store = |job: &&JobRecord| {
+        lockstep_formats::urls_of(&job.spec.input).iter().any(is_inside)
+            || is_restored && lists_the_store(job)
+    };
     let active = ledger.jobs.values().filter(|job| job.stage == Stage::Active);
     let hold = |job: &JobRecord| Entry::Job {
         id: job.id.clone(),
@@ -53,13 +62,8 @@ pub(super) fn hold_their_jobs(store: &Store) -> Result<()> {
 
 /// Whether the job's files are all there, and are not those that it has listed. A job waits for a file that is away.
 fn has_other_files(store: &Store, job: &JobRecord) -> bool {
-    let (path, files) = match (&job.start, &job.input) {
-        (Some(start), _) => (Some(&start.listing), start.input),
-        (None, SubmittedInput::Pinned(pinned)) => (pinned.listing.as_ref(), pinned.files),
-        _ => return false,
-    };
-    let mut copies = path.into_iter().flat_map(|path| PinnedInput::copies_of(path));
-    let listing = copies.find_map(|path| store.get(&path).ok()).unwrap_or_default();
+    let Some((_, files)) = pin_of(job) else { return false };
+    let listing = listing_of(store, job);
     let (input, ignore_fstab) = (job.spec.input.clone(), job.ignore_fstab);
     let examine = |question| inspector::examine(&question, store.url());
     let passes = |question| matches!(examine(question), Finding::Unchanged);
@@ -71,4 +75,20 @@ fn has_other_files(store: &Store, job: &JobRecord) -> bool {
             examine(Question::List { input, ignore_fstab, earlier: listing.into(), files: None }),
             Finding::Listed { pinned, .. } if pinned.files != files && pinned.files.files == files.files
         )
+}
+
+/// Returns the path of the job's listing, and the fingerprint of its files, once it has those.
+fn pin_of(job: &JobRecord) -> Option<(Option<&String>, Fingerprint)> {
+    match (&job.start, &job.input) {
+        (Some(start), _) => Some((Some(&start.listing), start.input)),
+        (None, SubmittedInput::Pinned(pinned)) => Some((pinned.listing.as_ref(), pinned.files)),
+        _ => None,
+    }
+}
+
+/// It is empty if it cannot be read.
+fn listing_of(store: &Store, job: &JobRecord) -> Bytes {
+    let mut copies =
+        pin_of(job).and_then(|(path, _)| path).into_iter().flat_map(|it| PinnedInput::copies_of(it));
+    copies.find_map(|path| store.get(&path).ok()).unwrap_or_default()
 }

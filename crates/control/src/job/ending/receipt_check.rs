@@ -9,6 +9,7 @@ use crate::Tick;
 use crate::io::{Io, Streak, Task};
 use crate::job::status::Meter;
 use crate::ledger::{Commit, Fingerprint, JobEvent, JobRecord, Stage};
+use crate::output::original::hides_output;
 use crate::output::receipt::{self, Receipt};
 use crate::output::retry::TIMEOUT;
 use crate::output::{Output, publication};
@@ -112,10 +113,12 @@ impl Search {
         let premise = (record.commit.clone(), matches!(record.stage, Stage::Retracting(_)));
         let (commit, is_retracting) = premise.clone();
         let (output, key, retracted) = (Output::of(record), record.key, record.retracted_files.clone());
+        let is_restored = record.is_restored && record.spec.checkup.is_none();
         let search = Task::start(io, |io| async move {
             let mut refusals = Streak::default();
             let is_final = |error: &Error| {
-                let is_refusal = !matches!(error, Error::Unavailable(_));
+                let is_refusal =
+                    !(matches!(error, Error::Unavailable(_)) || is_restored && hides_output(error));
                 refusals.exceeds(&io, is_refusal, RECEIPT_TIMEOUT)
                     || (is_refusal && suspicion == Suspicion::Copy)
             };
