@@ -7,6 +7,7 @@ from contextvars import Context
 from dataclasses import dataclass
 from enum import Enum
 from typing import Any
+from uuid import UUID
 
 from .datatypes import DataType, datatype_of
 from .errors import UsageError
@@ -24,7 +25,7 @@ ABSENT = {FLOAT: math.nan, INT: INT.least}
 
 def as_option(id: Any) -> Any:
     """An option has a binary id in hexadecimal."""
-    return id.hex() if isinstance(id, bytes) else id
+    return id.hex if isinstance(id, UUID) else id.hex() if isinstance(id, bytes) else id
 
 
 class AscendingIds(frozenset[Any]):
@@ -75,7 +76,7 @@ class Parameter:
         try:
             values = [
                 as_option(it)
-                if self.is_vertex_among_strings() and isinstance(it, str | bytes)
+                if self.is_vertex_among_strings() and isinstance(it, str | bytes | UUID)
                 else self.word.convert(it)
                 for it in values
             ]

@@ -84,7 +84,8 @@ def rows_of(
 
 def _cells_of(column: pa.ChunkedArray) -> list[Any]:
     (kind,) = arrow_types.changed(pa.schema({"cells": column.type}), _as_number).types
-    return list(column.cast(kind).to_pylist())
+    # A job reads a UUID as its bytes.
+    return list(column.cast(pa.binary(16) if kind == pa.uuid() else kind).to_pylist())
 
 
 def _as_number(kind: pa.DataType) -> pa.DataType:

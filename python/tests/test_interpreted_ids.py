@@ -4,6 +4,7 @@ import json
 import logging
 import re
 import runpy
+import uuid
 from collections import Counter
 from dataclasses import dataclass
 from types import MappingProxyType
@@ -143,6 +144,29 @@ def test_binary_ids_are_their_bytes_in_calls_parameters_and_the_output(cluster):
         high: (high, 1, False),
     }
     assert result.aggregators == {"least": low.hex()}
+
+
+def test_uuids_are_binary_ids_in_an_uncompiled_run_too(cluster):
+    @program
+    def marking(v: Vertex[bool, int], messages, one: VertexId):
+        v.value = v.id == one and type(one) is bytes
+        v.vote_to_halt()
+
+    a, b = uuid.UUID(int=1), uuid.UUID(int=2**127)
+    edges = pa.table({"source": pa.array([a.bytes], pa.uuid()), "target": pa.array([b.bytes], pa.uuid())})
+    expected = {a.bytes: False, b.bytes: True}
+    assert marking.run_uncompiled(edges, one=b) == cluster.run(marking, edges, one=b).to_dict() == expected
+
+
+def test_a_report_keeps_a_string_id_apart_from_the_number_that_it_spells(cluster):
+    counts = Sum(Counter)
+
+    @program
+    def counting(v: Vertex[int, int], messages):
+        v.aggregate(counts, {v.id: 1, int(v.id): 2})
+        v.vote_to_halt()
+
+    assert cluster.run(counting, [("1", "1")]).aggregators == {"counts": {"'1'": 1, "1": 2}}
 
 
 def test_a_call_prints_the_strings(cluster, capsys):
