@@ -62,10 +62,14 @@ fn a_broken_link_in_the_place_of_a_part_or_of_an_entry_is_not_waited_for() {
     assert!(!outcome.stderr.contains("trying again"), "{}", outcome.stderr);
 
     cluster.coordinators.clear();
-    replace_by_link("store/log/000000000001");
-    replace_by_link("store/log-copy/000000000002");
+    let files = ["store/log/000000000001", "store/log-copy/000000000002"];
+    let contents = || files.map(|path| fs::read(site.path(path)).ok());
+    let sound = contents();
+    files.into_iter().for_each(replace_by_link);
     cluster.add_coordinator("");
-    site.await_cluster("store", |status| (status.log.repaired_files == 2).then_some(()));
+    site.await_cluster("store", |status| {
+        (status.log.repaired_files >= 2 && contents() == sound).then_some(())
+    });
     cluster.coordinators.clear();
     replace_by_link("store/log/000000000002");
     replace_by_link("store/log-copy/000000000002");
