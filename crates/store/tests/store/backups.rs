@@ -164,6 +164,18 @@ fn a_backup_that_every_checkpoint_outruns_ends_says_so_and_never_holds_more_than
 }
 
 #[test]
+fn a_backup_that_is_outrun_four_times_has_the_checkpoint_after_its_fifth_round() {
+    let (_site, site) = folder();
+    let [store, copy] = ["store", "copy"].map(|name| within(&site, name));
+    found(&store);
+    save_checkpoint(&store, 1);
+    let outrun = |length| _ = (length <= 9).then(|| save_checkpoint(&store, length));
+    assert_eq!(back_up_while(&store, &copy, false, &outrun).unwrap().outrunners, []);
+    assert!(checkpoint(9).all(|path| copy.head(&path).is_ok()));
+    assert_eq!(copy.list("log").unwrap().len(), 10);
+}
+
+#[test]
 fn the_log_of_a_backup_names_only_files_that_it_has_unless_it_says_so() {
     let (_site, site) = folder();
     let (store, logged) = (within(&site, "store"), AtomicU64::new(0));
