@@ -9,7 +9,9 @@ import enum
 import functools
 import gc
 import io
+import itertools
 import marshal
+import math
 import os
 import pickle
 import random
@@ -21,12 +23,13 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
+import numpy
 
 from .caches import fill_cached, new_cached
 from .datatypes import MARSHAL_VERSION
 from .libraries import is_a
 from .modules import fill_module, is_installed, new_module, variables_of
-from .surroundings import CACHED_FUNCTION, attributes_of, has_identity
+from .surroundings import CACHED_FUNCTION, attributes_of, has_identity, parts_of
 
 DISPATCHER = functools.singledispatch(len).__code__  # type: ignore[attr-defined]
 _registering = threading.Lock()
@@ -105,6 +108,8 @@ class RepeatablePickler(cloudpickle.Pickler):
             return self._stand_ins.setdefault(found, found)
         if kind is set or kind is frozenset:
             return self._stand_ins.setdefault(id(found), SortedSet(found))
+        if kind is float and id(found) in self._constants:
+            return self._stand_ins.setdefault(id(found), OneFloat(found))
         return None
 
     def reducer_override(self, found: Any) -> Any:
@@ -161,11 +166,16 @@ class RepeatablePickler(cloudpickle.Pickler):
         self._last_steps += [(setattr, kind, it, attributes.pop(it)) for it in hooks if it in attributes]
         if issubclass(kind, enum.Enum):
             # cloudpickle leaves out the aliases, and the members' attributes.
-            arguments[3] = {name: it._value_ for name, it in kind.__members__.items()}
+            arguments[3] = members_of(kind)
+            if "__init__" in arguments[3] and "__init__" not in attributes:
+                self._last_steps.append((delattr, kind, "__init__"))
             for name, member in kind.__members__.items():
                 attributes.pop(name, None)
                 self._last_steps.append((fill_member, kind, name, {**vars(member)}))
-        return make, tuple(arguments), state, *rest
+        # A method may lead to a set of the class's instances, which is filled before the class is.
+        early = {it: EarlyAttribute(kind, it, attributes[it]) for it in needed_for_keys(kind, attributes)}
+        attributes = early | {name: it for name, it in attributes.items() if name not in early}
+        return make, tuple(arguments), (attributes, *state[1:]), *rest
 
 
 class SparingPickler(RepeatablePickler):
@@ -185,6 +195,71 @@ class SparingPickler(RepeatablePickler):
 class TrialPickler(RepeatablePickler):
     def _state_of_module(self, module: ModuleType) -> tuple[dict[str, Any], dict[str, str]]:
         return {}, {}
+
+
+class EarlyAttribute:
+    """It is loaded as its `value`, which its class has from that moment on."""
+
+    def __init__(self, kind: type, name: str, value: Any) -> None:
+        self._arguments = kind, name, value
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return set_early, self._arguments
+
+
+def set_early(kind: type, name: str, value: Any) -> Any:
+    setattr(kind, name, value)
+    return value
+
+
+def needed_for_keys(kind: type, attributes: dict[str, Any]) -> list[str]:
+    """Gives those of a class's attributes that it takes to load an instance and put it into a set."""
+    methods = ["__new__"] * issubclass(kind, tuple) + ["__hash__", "__eq__", "__setstate__"]
+    # The `__setstate__` of a dataclass with slots asks for its fields.
+    methods += ["__dataclass_fields__"] * ("__setstate__" in attributes)
+    names = [it for it in methods if it in attributes]
+    # The list grows meanwhile.
+    for name in names:
+        for function in attributes[name], *parts_of(attributes[name]):
+            named = function.__code__.co_names if isinstance(function, FunctionType) else ()
+            names += [it for it in named if it in attributes and it not in names]
+    return names
+
+
+def members_of(kind: Any) -> dict[str, Any]:
+    """Gives the body of an enum with the same members, which runs none of the user's code to make them."""
+    values = {name: it._value_ for name, it in kind.__members__.items()}
+    mixed_in = kind._member_type_
+    if not values or mixed_in.__new__ is not object.__new__ and not hasattr(mixed_in, "__getnewargs__"):
+        return values
+    content_of = getattr(mixed_in, "__getnewargs__", lambda _: ())
+    members = {name: [value, content_of(kind[name])] for name, value in values.items()}
+    return {"__new__": new_member, "__init__": leave_as_it_is, **members}
+
+
+def new_member(kind: Any, given: Any) -> Any:
+    # An enum of tuples wraps what it is given in one more.
+    value, content = given[0] if kind._member_type_ is tuple else given
+    member = kind._member_type_.__new__(kind, *content)
+    vars(member)["_value_"] = value
+    return member
+
+
+def leave_as_it_is(*_: Any) -> None:
+    pass
+
+
+class OneFloat:
+    """Each mention of it is loaded as the same object, whereas a plain float is loaded anew each time."""
+
+    def __init__(self, number: float) -> None:
+        self._number = number
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        for module, name in itertools.product((math, numpy), ("inf", "nan")):
+            if getattr(module, name) is self._number:
+                return getattr, (module, name)
+        return float.fromhex, (self._number.hex(),)
 
 
 class SortedSet:

@@ -65,10 +65,11 @@ def test_an_id_that_is_spelt_as_infinity_stays_a_string(cluster):
 
 def test_an_aggregator_that_was_given_nothing_names_no_vertex(cluster):
     nobody, first, chosen, unset = Max(Hub), Max(VertexId), Broadcast(VertexId), Broadcast(VertexId)
+    copied = Broadcast(VertexId)
 
     def choose(master):
         if master.superstep < 2:
-            master.aggregated(unset)
+            master.broadcast(copied, master.aggregated(unset))
             master.broadcast(chosen, master.aggregated(first))
 
     @program(master=choose)
@@ -81,3 +82,4 @@ def test_an_aggregator_that_was_given_nothing_names_no_vertex(cluster):
 
     found = cluster.run(only_the_first, [("a", "b")]).aggregators
     assert [found[it] for it in ("nobody.vertex", "first", "chosen", "unset")] == [None, "a", "a", None]
+    assert found["copied"] in (None, "")

@@ -5,7 +5,7 @@ import functools
 import math
 import random
 from collections import namedtuple
-from dataclasses import dataclass, field
+from dataclasses import InitVar, dataclass, field
 from typing import NamedTuple
 
 import numpy
@@ -316,3 +316,103 @@ def test_a_change_to_what_a_cached_function_has_returned_is_an_error(cluster):
         with pytest.raises(JobError, match="has changed `series`"):
             cluster.run(changing, CHAIN, change=change)
     assert len(cluster.run(changing, CHAIN, change=lambda v: table_of("ranks").setdefault(v.id, 0))) == 3
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_sum_keeps_apart_the_keys_that_share_a_set(seed):
+    draw = random.Random(seed)
+    edges = [(draw.randrange(12), draw.randrange(12)) for _ in range(40)]
+    fans_type = dict[VertexId, dict[int, set[VertexId]]]
+    fans = Sum(fans_type)
+
+    @program(combiner=sum)
+    def gather(v: Vertex[set[VertexId], fans_type], messages):
+        if v.superstep == 0:
+            part = dict.fromkeys(v.neighbours, dict.fromkeys((0, 1), {v.id}))  # noqa: RUF024
+            v.aggregate(fans, part)
+            v.send_to_neighbours(part)
+        for message in messages:
+            assert message[v.id] == v.aggregated(fans)[v.id]
+            v.value = message[v.id][1]
+        v.vote_to_halt()
+
+    found = gather.run_uncompiled(edges)
+    assert found == {it: {source for source, target in edges if target == it} for it in found}
+
+
+def test_a_sum_of_tuples_of_any_length_is_refused():
+    for hint in tuple[int, ...], dict[str, tuple[int, ...]]:
+        with pytest.raises(TypeError, match="could join the tuples or add their items"):
+            Sum(hint)
+
+
+def test_what_an_object_remembers_of_itself_is_no_change(cluster):
+    class State(enum.Flag):
+        OPEN = 1
+        SEEN = 2
+
+    @dataclass
+    class Count:
+        vertices: int = 0
+
+        @functools.cached_property
+        def twice(self):
+            return 2 * self.vertices
+
+    count = Fold(Count, lambda one, other: Count(one.vertices + other.vertices), Count())
+
+    @program
+    def read(v: Vertex[int, int], messages):
+        if v.superstep == 0:
+            return v.aggregate(count, Count(1))
+        v.value = v.aggregated(count).twice + (~State.OPEN).value
+        v.vote_to_halt()
+
+    assert cluster.run(read, CHAIN).to_dict() == dict.fromkeys((1, 2, 3), 8)
+
+
+def test_a_slice_within_a_value_follows_its_array(cluster):
+    @dataclass
+    class Model:
+        first: InitVar[float]
+        score: float = 0.0
+
+        def __post_init__(self, first):
+            self.weights = numpy.arange(6.0).reshape(2, 3) + first
+            self.column = self.weights[::-1, 1]
+
+    @program
+    def learn(v: Vertex[Model, int], messages):
+        v.value.weights += 1
+        v.value.score = float(v.value.column[0])
+        if v.superstep == 2:
+            v.vote_to_halt()
+
+    assert cluster.run(learn, CHAIN).to_dict() == dict.fromkeys((1, 2, 3), 7.0)
+
+
+@pytest.mark.filterwarnings("ignore:.*interpreted")
+@pytest.mark.parametrize("value_type", [float, Array[float, 2]])
+def test_a_program_runs_under_a_decorator_that_takes_any_arguments(value_type, cluster):
+    def traced(function):
+        return functools.wraps(function)(lambda *given, **named: function(*given, **named))
+
+    @program
+    @traced
+    def degree(v: Vertex[value_type, float], messages):
+        v.value = v.out_degree
+        v.vote_to_halt()
+
+    found = cluster.run(degree, CHAIN, compile="auto").to_dict()
+    assert [numpy.mean(found[it]) for it in (1, 2, 3)] == [1, 1, 0]
+
+
+def test_a_compiled_list_of_floats_rounds_no_integer(cluster):
+    @program
+    def with_id(v: Vertex[list[float], int], messages):
+        v.value = [math.nan, v.id]
+        v.vote_to_halt()
+
+    assert cluster.run(with_id, [(1, 2**60)], compile="always").to_dict()[2**60][1] == 2**60
+    with pytest.raises(JobError, match="would round this integer"):
+        cluster.run(with_id, [(1, 2**60 + 1)], compile="always")

@@ -57,7 +57,53 @@ sys.setrecursionlimit(4321)
 def value(n):
     return decimal.Decimal(n) / 3, numpy.geterr(), sys.getrecursionlimit(), "abc"[:2]
 """
+CELL = """
+import dataclasses, typing
+{head}
+    row: int
+    def is_wall(self):
+        return self in WALLS or self == ORIGIN
+WALLS, ORIGIN = {{Cell(1), Cell(3)}}, Cell(0)
+def value(n):
+    return int(Cell(n).is_wall())
+"""
+CELLS = {
+    "a dataclass": "@dataclasses.dataclass(frozen=True)\nclass Cell:",
+    "a dataclass with slots": "@dataclasses.dataclass(frozen=True, slots=True)\nclass Cell:",
+    "a named tuple": "class Cell(typing.NamedTuple):",
+}
+ROAD = """
+import dataclasses, enum
+class Road(str, enum.Enum):
+    def __new__(cls, code, label):
+        member = str.__new__(cls, label)
+        member._value_ = code
+        return member
+    STREET = 1, "street"
+@dataclasses.dataclass
+class Size:
+    lanes: int
+class Width(Size, enum.Enum):
+    WIDE = 4
+class Pair(tuple, enum.Enum):
+    LOW = 1, 2
+def value(n):
+    return n + (Road.STREET == "street") + 2 * Road.STREET.value + 4 * Width.WIDE.lanes + 32 * Pair.LOW[1]
+"""
+FAR = """
+import dataclasses, math
+UNSET = float("nan")
+@dataclasses.dataclass
+class State:
+    distance: float = math.inf
+    width: float = UNSET
+def value(n):
+    return n + (State().distance is math.inf) + 2 * (State().width is UNSET)
+"""
 SCRIPTS = {
+    **{f"{it} whose method names its instances": {"main.py": CELL.format(head=CELLS[it])} for it in CELLS},
+    "enums that construct their members": {"main.py": ROAD},
+    "defaults that are tested by is": {"main.py": FAR},
     "an import within a function": {
         "main.py": "def value(n):\n    import scoring\n    return scoring.score(n)\n",
         "scoring.py": SCORE,

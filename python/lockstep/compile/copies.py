@@ -2,6 +2,7 @@
 
 import ast
 import dis
+import inspect
 from collections.abc import Iterator
 from typing import Any
 
@@ -15,6 +16,7 @@ SMALL = Number(BOOL), Number(ID), Number(INT)
 
 
 def refuse_mistaken_copies(function: Any, value_type: DataType) -> None:
+    function = inspect.unwrap(function)
     has_is = any(it.opname == "IS_OP" for it in dis.get_instructions(function))
     if isinstance(value_type, Kept) or not (has_is or value_type.has_arrays()):
         return

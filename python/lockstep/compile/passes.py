@@ -14,7 +14,10 @@ READERS = "all", "any", "Counter", "list", "max", "min", "set", "sorted", "sum"
 def refuse_second_pass(program: Definition) -> None:
     """Only a use that always follows a pass is refused, so no program that would run compiled is."""
     source = definition_of(program.function)
-    name = [*source.args.posonlyargs, *source.args.args][1].arg
+    arguments = [*source.args.posonlyargs, *source.args.args]
+    if len(arguments) < 2:
+        raise CompileError(Place.of(program.function), "it takes the vertex and the messages as *args")
+    name = arguments[1].arg
     names = [it for it in ast.walk(source) if isinstance(it, ast.Name) and it.id == name]
     if any(isinstance(it.ctx, ast.Store) for it in names):
         return

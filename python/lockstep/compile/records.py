@@ -12,6 +12,7 @@ from ..layout import ArrayOf, Layout, ListOf, Word
 from ..source import DEFINED_AGAIN
 from . import arrays, collections, memory
 from .arithmetic import as_float
+from .comparisons import compare
 from .emitter import Emitter, Operation, Refusal, Value
 from .ids import array_of_ids, id_from_word, ids_are_signed, number_of_id, type_of_ids
 from .kinds import (
@@ -36,6 +37,8 @@ from .kinds import (
     shape_of,
 )
 from .unions import cases, plain
+
+WOULD_ROUND = 'ValueError: a compiled list of floats would round this integer; pass compile="never"'
 
 
 def word_at(emitter: Emitter, words: Any, nth: int) -> Any:
@@ -165,7 +168,12 @@ def store_list(emitter: Emitter, kind: ListOf, words: Any, value: Value) -> None
     builder.store(count := builder.trunc(collections.length(emitter, items).ir, I64), words)
     if items.type.holds(0):
         with cgutils.for_range(builder, count) as loop:
-            bits = encode(emitter, kind.item, collections.item_at(emitter, items, loop.index, I1(True)))
+            item = collections.item_at(emitter, items, loop.index, I1(True))
+            bits = encode(emitter, kind.item, item)
+            if kind.item is layout.FLOAT and item.type != FLOAT:
+                stored = Value(FLOAT, builder.bitcast(bits, F64))
+                is_number = builder.fcmp_ordered("ord", stored.ir, stored.ir)
+                emitter.fail_if(builder.and_(is_number, compare("!=", emitter, item, stored)), WOULD_ROUND)
             builder.store(bits, builder.gep(word_at(emitter, words, 1), [loop.index]))
 
 
