@@ -6,6 +6,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
+- [An infinite float beside a string in an aggregator stays text](infinity-beside-a-string-stays-text.md)
 - [Reading a package's object failed the job](reading-a-packages-object-failed-the-job.md)
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
 - [Shares can move, and a worker can leave, for a busy host's noise](shares-can-move-for-noise.md)
@@ -138,6 +139,13 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Wrong answers
 
+- [Instances were loaded before their class was whole](instances-were-loaded-before-their-class-was-whole.md)
+- [An enum with its own constructor had other members on workers](an-enum-with-its-own-constructor-had-other-members-on-workers.md)
+- [A sum of tuples of any length added their ids](a-sum-of-tuples-of-any-length-added-their-ids.md)
+- [A sum mixed keys that shared a set](a-sum-mixed-keys-that-shared-a-set.md)
+- [A slice in a value was cut from its array](a-slice-in-a-value-was-cut-from-its-array.md)
+- [A default of infinity was not itself on workers](a-default-of-infinity-was-not-itself-on-workers.md)
+- [A compiled list of floats rounded an id](a-compiled-list-of-floats-rounded-an-id.md)
 - [A migration passes an input that an older file has replaced](a-migration-passes-an-input-with-an-older-time.md)
 - [A string id is in no set of strings that a call has made](a-string-id-was-in-no-set-of-strings.md)
 - [`--min-weight` depended on an edge's file, and filtered nothing without weights](the-least-weight-depends-on-the-file.md)
@@ -703,6 +711,9 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [A restored job that had finished failed beside its marker](restored-job-that-had-finished-fails.md)
+- [A relayed job waited for ever for links that it did not need](relayed-job-waits-for-links-that-it-does-not-need.md)
+- [Four ordinary uses of objects failed an interpreted job](ordinary-objects-failed-an-interpreted-job.md)
 - [`wait` failed during a restore](wait-fails-during-a-restore.md)
 - [`verify` rejected right communities because of the order of the ids](verify-rejects-louvain-for-the-order-of-ids.md)
 - [`to_spark` failed for JSON, nested unsigned ids and a field called `Id`](to-spark-fails-for-json-and-nested-ids.md)
