@@ -38,17 +38,51 @@ A subgraph would have to sieve the lost splits again, and `--distinct` find thei
 ## The choice
 
 **A.** It alone recovers in proportion to the loss, meets both aims if the links give what they gave to reading, and is one mechanism for communities, regions, strings and subgraphs. A recovery then costs what it does with ordered ids, which was 9 s.
-Its weak point is the 4 GB that each machine sends. That is 5.8 bytes an edge, or a third of what the renumbering sends, and step 4 takes it off the critical path.
+Its weak point is the 4 GB that each machine sends. That is 5.8 bytes an edge, or a third of what the renumbering sends, and step 3 of the plan takes it off the critical path.
 
 The fragments are a cache, as spools are. If too few are left or they are damaged, the graph is renumbered again, so no fault in them can cost a right answer.
 
-## The plan
+## What is built
 
-Paths are under `crates/`. None of this is built yet.
+Paths are under `crates/`. This covers every graph that was renumbered, by communities or by regions, or has string ids, with or without a subgraph. It leaves out `prepare`, `wcc` and `--checkpoint-every 0`.
 
-1. **Code, keep and decode,** for renumbered graphs and string ids. `checkpoint/src/{coding,placement}.rs` export their code. A new `executor/src/fragments/` sends the fragments over the mesh before the plan, and keeps them on scratch.
-   `executor/src/load/mod.rs` tries them before it builds. They give way to pages in `load/read/evictor.rs` and `scratch.rs`, and go once the store has the graph.
-2. **Subgraphs and `--distinct`** get the same protection.
-3. **Repair** only the lost fragments after a loss.
-4. **Send in the background,** and let the workers keep the fragments, so that they outlast executors and know of zones.
-5. **A loss during the renumbering** keeps its finished steps, and a worker that joins never begins it again.
+- **Coding** (`executor/src/fragments/`). Before each plan, unless the store has the whole graph, holders tell owners which fragments they have. An owner codes the partitions that have too few, and sends one fragment to each other machine over the mesh.
+  The code and the stripes are the checkpoints'. The fragment for the owner's own machine is not sent, so two machines keep one copy, three keep two, four keep 1.5 and a hundred 1.32.
+- **Decoding** (`executor/src/load/protection.rs`). A build first has all holders send the fragments of the missing partitions to their new owners. What does not come back is built from the input as before.
+  A fragment's label has a hash of the survey and a checksum of the whole partition, so nothing is decoded from a mixture.
+- **Giving way** (`load/read/evictor.rs`, `scratch.rs`). Fragments take no memory, leave the same margin on the disk as spools, and are evicted after those. They go with the spools once the store has the graph and a checkpoint.
+- **Wrong partitions.** Fragments of a partition that fails its digest would bring it back for ever. So a member that has forgotten its graph decodes nothing until it has built, and holders drop the fragments of whatever is built. No test reaches this rule.
+
+**Why not the workers' files.** Those would outlast an executor and know of zones, but need new kinds of files in the protocol, the keeper, the leader's census and the simulator. The mesh needed none of that: the state machine's tasks are unchanged, and fragments are not in the inventories, where 1.3 million entries would have gone to every member.
+
+**Why not code again after each loss.** That would send the whole graph, which is the very cost to avoid. A partition is coded again once it survives less than half as many lost machines as a fresh coding would.
+So any single loss is always survived, but after a first one, up to eight machines survive only one more at a time. Every second loss then codes the whole graph again. A hundred machines do so after 13.
+
+**What it cost on one host.** Eight workers ranked 33 million links with hashed ids in fetch order, in a test build, taking turns with `--checkpoint-every 0`, which codes nothing. The host's load was 150 to 250 on 32 cores, so only the proportions say anything.
+The graph has 123 MB. Its coding is lost in the noise of the build, and the two together took under a tenth of the renumbering. The peaks also include the checkpoints and the graph's upload.
+
+| Three turns | Renumbering, s | Build and coding, s | Largest worker, MiB |
+|---|--:|--:|--:|
+| Without protection | 29.0, 26.8, 6.9 | 1.82, 2.31, 0.40 | 135, 136, 136 |
+| With it | 22.0, 5.7, 5.1 | 1.96, 0.46, 0.37 | 153, 148, 146 |
+
+The coder's tables take 8 MiB for good, once a partition has 1 MiB and the job has four machines or workers. An executor that decodes a lost checkpoint has them too.
+
+## What is left, in order
+
+1. **Run the hashed job on 100 machines** with the frozen one. Nothing here has run on separate machines, or on more than seven workers with a fault. The time of coding shows under `phases.build`, and that of decoding under `phases.read_saved`.
+   A shard has only 32 KiB with 64 machines or more, and each is a frame, a `statvfs` and a write. A holder gets 15,000 of them.
+2. **Repair in proportion** (`fragments/mod.rs`, `holders.rs`). `count_fragments` should also report indices. The owner then encodes under the old label, and sends only the lost indices to machines that have none.
+   Without a new machine it needs a narrower code, which should wait for step 3. This restores the full guarantee after a loss.
+3. **Send in the background, and let the workers keep the fragments** (`protocol/src/kept.rs`, `checkpoint/src/{keeper,census}.rs`, `control/src/job/durability/{catalogue,protection}.rs`, `executor/src/save/write.rs`, `sim`).
+   The executor would hand its partitions to its worker as a segment that lasts until the graph is saved. That survives the loss of all executors and of a zone, and would replace `executor/src/fragments/`. The first supersteps must then wait for it, or be unprotected.
+   If step 1 meets the aims, a cheaper way to zones is to add them to `AttemptPlan`, and to use them in `holders.rs`.
+4. **Evict spools for fragments** (`fragments/held.rs`, `load/read/spool.rs`). Today a disk that is full of spools holds no fragments, although those are worth more. If the room ends in the middle of a round, each attempt codes again in vain.
+5. **Use the fragments and the store together** (`recovery/src/attempt/acquire.rs`, `costs.rs`). A graph that is wholly saved is read from the store, or rebuilt if that seems quicker, by a price that does not know of fragments.
+   After `has_failed_to_rebuild` they are never used again. The simulator does not model them.
+6. **Subgraphs under the input's own ids** (`Loader::protection`). Their rebuild reads the tables of `--within` and `--without` again, but sieves only the lost splits. Coding would add 21 s to a job of 150, so it should depend on the tables' size.
+   `--distinct` with `Merging::BeforeShuffle` sends every edge again, and should always be protected. The condition must come from the survey, since a new member has not opened the input. `wcc` on strings needs its vertex partitions coded.
+7. **A loss during the renumbering keeps its finished steps** (`load/renumber/communities/`). A quarter of the stage may be repeated, so it needs three marks, each coded as a partition is, under a label for the step and the home:
+   the final labels by name, at 11 bytes a page or 47 GB, after `propagation::run`; the moved sections, at about 9 bytes a link, after `moving::run`; and the numbered sections after `owners::settle`.
+   The answers to `Queries` travel by position, so the lost splits must ask again by name. Steps before the sweeps took 68 s of 246 and the two large ones after them 102, so begin with the numbered sections and the labels.
+8. **A worker that joins never begins it again** (`control/src/job/moves/loading.rs`). `Restart::examine` can refuse once `attempt.phases().regions` is above zero. A few survivors would then renumber alone while their replacements wait, so this is better done after step 7.

@@ -25,8 +25,9 @@ mod transfer;
 mod watched_writer;
 
 pub use census::Census;
+pub use coding::Striping;
 pub use disk::Location;
 pub use net::client::FileClient;
 pub use net::{FileReply, FileRequest};
-pub use placement::{Placement, Site};
+pub use placement::{Placement, Site, code_for_domains};
 pub use service::Service;

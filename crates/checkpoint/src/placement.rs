@@ -68,7 +68,7 @@ impl<'a> Placement<'a> {
         by_zone.sort_by_key(|domain| domain.zone);
 
         // Assigning the domains round-robin spreads each zone evenly over the groups.
-        let widest = if is_one_machine { MOST_WORKERS_IN_A_GROUP } else { MOST_MACHINES_IN_A_GROUP };
+        let widest = widest_group(is_one_machine);
         let mut assigned = Vec::from_iter((0..by_zone.len().div_ceil(widest)).map(|_| Vec::new()));
         for (nth, domain) in by_zone.into_iter().enumerate() {
             let group = nth % assigned.len();
@@ -109,11 +109,27 @@ impl<'a> Placement<'a> {
     }
 }
 
+/// Returns the code for one group among so many failure `domains`, which have no zones. There must be at least one.
+pub fn code_for_domains(domains: usize, is_one_machine: bool) -> ErasureCode {
+    let count = domains.min(widest_group(is_one_machine));
+    let parity = tolerated_losses(count);
+    ErasureCode { data: (count - parity) as u8, parity: parity as u8 }
+}
+
+fn widest_group(is_one_machine: bool) -> usize {
+    if is_one_machine { MOST_WORKERS_IN_A_GROUP } else { MOST_MACHINES_IN_A_GROUP }
+}
+
+/// Returns how many of a group's `domains` may be lost together.
+fn tolerated_losses(domains: usize) -> usize {
+    domains.div_ceil(4).max(2).min(domains - 1)
+}
+
 impl Group {
     /// `domains` must be sorted by zone.
     fn new(first: usize, domains: &[Domain]) -> Group {
         let count = domains.len();
-        let tolerated_machine_losses = count.div_ceil(4).max(2).min(count - 1);
+        let tolerated_machine_losses = tolerated_losses(count);
         let zones =
             domains.chunk_by(|one, other| one.zone == other.zone).filter(|zone| zone[0].zone.is_some());
         let largest_zone = zones.map(<[_]>::len).max().filter(|&largest| largest < count);

@@ -170,6 +170,9 @@ impl Executor {
             Task::Plan { partitions, only_writes } => {
                 computes = !only_writes;
                 self.holdings.shed();
+                if computes {
+                    self.loader.protect(assignment, &partitions)?;
+                }
                 let (plan, segments) = self.plan_and_prefetch(assignment, partitions, only_writes, build)?;
                 prefetched = Some(segments);
                 let (_, room) = planned.insert(plan);
@@ -180,9 +183,9 @@ impl Executor {
             }
             Task::Restore => {
                 let (plan, room) = planned.as_mut().expect(IN_ORDER);
-                let spools = self.loader.spools().by_split();
+                let caches = (self.loader.spools().by_split(), self.loader.fragments.clone());
                 let spills_as_a_rule = !self.combine || self.program_info.sends_by_id;
-                let warden = Warden::start(assignment, self.budget.disk, spools, spills_as_a_rule)?;
+                let warden = Warden::start(assignment, self.budget.disk, caches, spills_as_a_rule)?;
                 self.spill.when_full(Arc::new(warden.clone()));
                 let (computation, replayed) =
                     self.resume(assignment, plan, room, prefetched.take().expect(IN_ORDER), computes)?;

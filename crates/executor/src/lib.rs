@@ -16,6 +16,7 @@ mod code;
 mod compute;
 mod core_time;
 mod disk_gauge;
+mod fragments;
 mod id_writer;
 mod load;
 mod member;

@@ -1,6 +1,6 @@
 //! Gives a full scratch disk to the pages and the messages, which the job cannot do without.
 //!
-//! Spools, copies of partitions and checkpoints only make a recovery cheaper. A member lets go of
+//! Spools, copies and fragments of partitions, and checkpoints only make a recovery cheaper. A member lets go of
 //! them when its disk is full. It also watches the disk for that, since the member that needs the room may be another.
 //! A spill waits meanwhile, so no attempt ends while there is room to be made.
 //!
@@ -13,6 +13,7 @@ use lockstep_engine::{Error, MakeRoom, Result};
 use lockstep_protocol::{Progress, StorageFault, Why};
 
 use crate::disk_gauge::{DiskGauge, LEAST_FREE_BYTES};
+use crate::fragments::Fragments;
 use crate::load::SpoolMap;
 use crate::member::Assignment;
 use crate::save::Segments;
@@ -35,6 +36,7 @@ pub struct Warden {
     assignment: Weak<Assignment>,
     gauge: &'static DiskGauge,
     spools: SpoolMap,
+    fragments: Fragments,
     spills_as_a_rule: bool,
     /// Set once the attempt no longer reads the checkpoint that it resumes from.
     segments: Arc<OnceLock<Segments>>,
@@ -42,24 +44,25 @@ pub struct Warden {
 
 impl Warden {
     /// The computing thread must have been given the task to restore. The watch ends with the attempt.
-    /// Unless the members spill as a rule, a full disk costs them only their spools, and the watch ends with those.
+    /// Unless the members spill as a rule, a full disk costs them only their spools and fragments, and the watch ends with those.
     pub fn start(
         assignment: &Arc<Assignment>,
         gauge: &'static DiskGauge,
-        spools: SpoolMap,
+        (spools, fragments): (SpoolMap, Fragments),
         spills_as_a_rule: bool,
     ) -> Result<Warden> {
         let warden = Warden {
             assignment: Arc::downgrade(assignment),
             gauge,
             spools,
+            fragments,
             spills_as_a_rule,
             segments: Arc::default(),
         };
         let (watcher, assignment) = (warden.clone(), assignment.clone());
         let watch = move || {
             while !assignment.mesh.interrupt().wait(2 * POLL_GAP)
-                && (spills_as_a_rule || !watcher.spools.lock().is_empty())
+                && (spills_as_a_rule || !watcher.spools.lock().is_empty() || !watcher.fragments.is_empty())
             {
                 let Some((free, all)) = watcher.gauge.measure() else { continue };
                 if spills_as_a_rule && free < LEAST_FREE_BYTES.max(all / FULL_SHARE) {
@@ -67,6 +70,10 @@ impl Warden {
                 } else if free < margin_bytes(all) / 2
                     || assignment.drive(|member, _| waits_for_room(member.progress()))
                 {
+                    // Fragments save more than spools do, so they go only if the disk is still tight without those.
+                    if watcher.spools.lock().is_empty() {
+                        watcher.fragments.clear();
+                    }
                     watcher.drop_spools(&assignment);
                 }
             }
@@ -81,6 +88,7 @@ impl Warden {
 
     /// Returns whether more room is to come, since checkpoints go only on the leader's orders.
     fn shed(&self, assignment: &Assignment) -> bool {
+        self.fragments.clear();
         // No task reads the spools while the state machine lets its member shed.
         let _spools = assignment.drive(|member, attempt| {
             member

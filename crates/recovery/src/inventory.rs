@@ -49,13 +49,17 @@ pub(crate) fn only_writing_is_left(all: &[Inventory]) -> bool {
 /// Whether to read the saved graph, rather than build all that is missing, in a job of so many `partitions`.
 /// If any of it is not saved, the members must go through their spools anyway.
 pub(crate) fn is_worth_reading(all: &[Inventory], partitions: usize) -> bool {
-    let costs =
-        all.iter().map(|inventory| inventory.graph_costs).fold(GraphCosts::default(), GraphCosts::merge);
+    let costs = graph_costs(all);
     let (missing, saved) = count_missing_and_saved(all);
     let has_built_before = !costs.rebuilding.is_zero();
     saved > 0
         && (saved == missing || !has_built_before)
         && (has_failed_to_rebuild(all) || !costs.favours_rebuilding(missing as f64 / partitions as f64))
+}
+
+/// Returns the worst that any member has measured.
+pub fn graph_costs(all: &[Inventory]) -> GraphCosts {
+    all.iter().map(|inventory| inventory.graph_costs).fold(GraphCosts::default(), GraphCosts::merge)
 }
 
 /// Returns how many partitions their owners lack, and how many of those are in the saved graph.

@@ -28,7 +28,7 @@ mod stop;
 mod task;
 mod transfers;
 
-pub use self::costs::InputCosts;
+pub use self::costs::{GraphCosts, InputCosts};
 pub use self::member::{Member, Released};
 pub use self::outcome::Outcome;
 pub use self::retry::{Need, Retry};

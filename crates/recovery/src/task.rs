@@ -58,8 +58,8 @@ pub enum Task<D: Data> {
     ReadPrepared { missing: Vec<PartitionId> },
     /// Give this inventory to all members. Collective; ends with [`Event::Inventories`].
     Exchange(Inventory),
-    /// Build the partitions that any member lacks, from spools and the input. Collective. It gives
-    /// [`Event::Surveyed`], then [`Event::PartitionBuilt`] for each of this member's, and ends with [`Event::Built`].
+    /// Build the partitions that any member lacks, from their fragments, or else from spools and the input. Collective. It may give
+    /// [`Event::Surveyed`], then gives [`Event::PartitionBuilt`] for each of this member's, and ends with [`Event::Built`].
     Build(Arc<[Inventory]>),
     /// Agree on how messages reach these partitions, which are all of this member's. Collective. It may give
     /// [`Event::InputTimed`], and ends with [`Event::Planned`].
@@ -77,7 +77,7 @@ pub enum Task<D: Data> {
     /// Take a snapshot, write it as this segment, and give that to the worker. Collective; ends with [`Event::CheckpointWritten`],
     /// even if the worker could not keep the segment.
     Checkpoint(SegmentName),
-    /// Delete the spools. Ends with [`Event::SpoolsDropped`].
+    /// Delete the spools, and the fragments of the graph. Ends with [`Event::SpoolsDropped`].
     DropSpools,
     /// Stage this member's parts of the output. Ends with [`Event::Staged`].
     Write,

@@ -1,5 +1,5 @@
 //! Performs the tasks that get a member the partitions that it lacks: from its peers, from the saved or prepared
-//! graph, or from the input by way of its peers' spools.
+//! graph, from their fragments (`protection.rs`), or from the input by way of its peers' spools.
 //!
 //! A *spool* is a split's parsed edges, cached on scratch. The *survey* is the sampling of edges that chooses the partitioning.
 //! *Holders* are the peers that get copies of this member's partitions if it leaves, and to *adopt* a copy is to decode it for use.
@@ -20,6 +20,7 @@ mod kept;
 mod partitions;
 mod prepared;
 mod progress;
+mod protection;
 mod read;
 mod renumber;
 mod rough_survey;
@@ -57,6 +58,7 @@ use self::subgraph::{Merging, Sieve};
 use self::survey::Surveyor;
 pub use self::survey::{RenumberingMethod, Survey};
 use self::waves::Waves;
+use crate::fragments::Fragments;
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget};
 use crate::replicas::{self, Replica};
@@ -76,6 +78,10 @@ pub struct Loader {
     /// Whether partitions come from the prepared input as they are, and none is ever built.
     uses_prepared: bool,
     spools: Spools,
+    /// These are of other members' partitions.
+    pub fragments: Fragments,
+    /// Whether this member's partitions have failed a check, and have not been built since. Their fragments may be as wrong.
+    distrusts_fragments: bool,
     evictor: SpoolEvictor,
     survey: Option<Arc<Survey>>,
     waves: Waves,
@@ -97,7 +103,8 @@ impl Loader {
         let (scratch, segments) =
             (resources.scratch.clone(), save::Segments::new(&job, resources, store.clone()));
         let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways, budget);
-        let evictor = SpoolEvictor::start(spools.by_split(), budget);
+        let fragments = Fragments::new(resources.scratch.clone());
+        let evictor = SpoolEvictor::start(spools.by_split(), fragments.clone(), budget);
         evictor.serve(|| false);
         Loader {
             job,
@@ -108,6 +115,8 @@ impl Loader {
             supersteps,
             uses_prepared: false,
             spools,
+            fragments,
+            distrusts_fragments: false,
             evictor,
             survey: None,
             waves: Waves::default(),
@@ -181,7 +190,7 @@ impl Loader {
                 return Ok(Event::Inventories(inventories.into()));
             }
             Task::Build(inventories) => {
-                let built = self.build_missing(assignment, &inventories);
+                let built = self.recover_or_build(assignment, &inventories);
                 // Only a job that prepares a graph has yet to replay its spools.
                 if self.job.spec.prepare.is_none() {
                     self.spools.sieve_mut().into_iter().for_each(Sieve::drop_copy);
@@ -218,13 +227,17 @@ impl Loader {
         copy: &Replica,
     ) -> Result<Option<(PartitionId, Arc<PagedPartition>)>> {
         let (Item::Graph(id), Some(survey)) = (item, &self.survey) else { return Ok(None) };
-        let take = |mut bytes: &[u8]| {
-            Partition::take(&mut bytes).filter(|it| it.renumbering() == survey.renumbering)
-        };
-        let page = |partition| {
-            Ok((id, Arc::new(PagedPartition::new(partition, &survey.partitioning, self.budget.pager)?)))
-        };
-        replicas::decode(item, copy, take).map(page).transpose()
+        let partition = replicas::decode(item, copy, |bytes| survey.take_partition(bytes));
+        partition.map(|partition| Ok((id, Arc::new(self.page(partition, survey)?)))).transpose()
+    }
+
+    fn page(&self, partition: Partition, survey: &Survey) -> Result<PagedPartition> {
+        PagedPartition::new(partition, &survey.partitioning, self.budget.pager)
+    }
+
+    /// Whether the partitions have other ids than the input.
+    fn has_new_ids(&self, survey: &Survey) -> bool {
+        survey.renumbering.is_some() || self.job.spec.input.ids.are_strings()
     }
 
     fn adopted(&self, partitions: Partitions) -> Event {
@@ -233,8 +246,7 @@ impl Loader {
 
     /// Tells all members what a later rebuild needs to know of the input. All call this together, once they have planned.
     pub fn review_input(&mut self, assignment: &Assignment) -> Result<InputCosts> {
-        let Survey { partitioning, renumbering, .. } = &**self.survey();
-        let has_new_ids = renumbering.is_some() || self.job.spec.input.ids.are_strings();
+        let (partitioning, has_new_ids) = (&self.survey().partitioning, self.has_new_ids(self.survey()));
         let partitions = if has_new_ids { Vec::new() } else { self.spools.main_partitions(partitioning) };
         let own = (self.spools.input_costs(partitioning), partitions);
         let (costs, partitions) = assignment.mesh.all_reduce(own, |mut one, other| {
@@ -281,8 +293,12 @@ impl Loader {
         if self.layout.both_ways && !self.job.is_undirected() { 2 } else { 1 }
     }
 
+    /// The fragments go with them. Neither is of use once the store has the graph, or once the graph has proved wrong.
     pub fn drop_spools(&mut self) {
         self.spools.clear();
+        if self.fragments.clear() {
+            tracing::info!("this worker has dropped its fragments of the graph");
+        }
     }
 
     /// If an attempt's `outcome` is that the graph is wrong, this drops all that was made of the input. The next attempt loads anew.
@@ -293,6 +309,7 @@ impl Loader {
             );
             self.drop_spools();
             (self.survey, self.waves) = (None, Waves::default());
+            self.distrusts_fragments = true;
             assignment.tell(Event::GraphForgotten);
         }
     }
@@ -343,6 +360,8 @@ impl Loader {
         assignment.tell(Event::Surveyed(numbering_of(&survey)));
         let survey = self.survey.insert(Arc::new(survey)).clone();
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
+        // What is built again may replace a wrong partition.
+        self.fragments.release(|label| wanted[label.partition.index()]);
         if budget.contracts {
             let links = contract::run(&surveyor, &survey, &wanted, strings)?;
             self.links = if assignment.resumes_midway() { Links::default() } else { links };

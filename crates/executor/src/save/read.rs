@@ -5,7 +5,6 @@ use std::time::Instant;
 
 use lockstep_engine::PagedPartition;
 use lockstep_engine::{Error, Result, parallel_map};
-use lockstep_graph::Partition;
 use lockstep_protocol::{FailureReason, PartitionId, SavedFile};
 use lockstep_store::bundle::BundleReader;
 use lockstep_store::{Pace, Store};
@@ -49,9 +48,7 @@ pub fn read_graph(
         }
         let Some(survey) = survey else { return Ok(Found::new()) };
         // An attempt that lacked the memory to renumber the graph as before has saved it anew.
-        let take = |mut bytes: &[u8]| {
-            Partition::take(&mut bytes).filter(|it| it.renumbering() == survey.renumbering)
-        };
+        let take = |bytes: &[u8]| survey.take_partition(bytes);
         let found = parallel_map(missing, |(), &id| {
             assignment.check()?;
             let copies = opened.iter().filter(|it| it.file.partitions.contains(&id));

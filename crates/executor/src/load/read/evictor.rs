@@ -1,4 +1,4 @@
-//! Gives the scratch space of spools and checkpoints to the pages, which the job cannot do without.
+//! Gives the scratch space of spools, fragments and checkpoints to the pages, which the job cannot do without.
 
 use std::sync::Arc;
 use std::thread;
@@ -8,38 +8,43 @@ use lockstep_engine::{Error, MakeRoom, Result, SCRATCH_USAGE};
 use lockstep_protocol::FailureReason;
 
 use super::spool::{SpoolMap, evict_spool, give_way};
+use crate::fragments::Fragments;
 use crate::memory::Budget;
 use crate::scratch_room::{POLL_GAP, SIBLING_POLLS, margin_bytes};
 
 /// A checkpoint that the attempt resumes from gives way only once the store has it, which may be never.
 const LONGEST_WAIT_FOR_CHECKPOINTS: Duration = Duration::from_secs(20);
 
-/// Makes room for pages by evicting spools, and then checkpoints. If the scratch limit is in the way even then, the graph does not fit.
-/// If the disk is, the gauge judges whose fault that is.
+/// Makes room for pages by evicting spools, then fragments of the graph, and then checkpoints. If the scratch limit is in the way
+/// even then, the graph does not fit. If the disk is, the gauge judges whose fault that is.
 #[derive(Clone)]
 pub struct SpoolEvictor {
     spools: SpoolMap,
+    fragments: Fragments,
     budget: Budget,
     /// This returns whether any checkpoint may yet give way.
     ask_for_room: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl SpoolEvictor {
-    /// For as long as the spools exist, they also give way on a disk that another member's pages are filling.
-    pub fn start(spools: SpoolMap, budget: Budget) -> SpoolEvictor {
-        let watched = Arc::downgrade(&spools);
+    /// For as long as the spools exist, they and the fragments also give way on a disk that another member's pages are filling.
+    pub fn start(spools: SpoolMap, fragments: Fragments, budget: Budget) -> SpoolEvictor {
+        let (watched, watched_fragments) = (Arc::downgrade(&spools), fragments.clone());
         let is_tight = move || budget.disk.measure().is_some_and(|(free, all)| free < margin_bytes(all) / 2);
         let watch = move || {
             while let Some(spools) = watched.upgrade() {
                 give_way(&spools, is_tight);
                 drop(spools);
+                if !watched_fragments.is_empty() && is_tight() {
+                    watched_fragments.clear();
+                }
                 thread::sleep(2 * POLL_GAP);
             }
         };
         if let Err(error) = thread::Builder::new().name("spools".into()).spawn(watch) {
             tracing::warn!("cannot watch the scratch disk: {error}");
         }
-        SpoolEvictor { spools, budget, ask_for_room: Arc::new(|| false) }
+        SpoolEvictor { spools, fragments, budget, ask_for_room: Arc::new(|| false) }
     }
 
     /// Makes room for the pages of an attempt. Checkpoints leave only as much as the last plan took, and the next may take more.
@@ -54,7 +59,8 @@ impl MakeRoom for SpoolEvictor {
     fn make_room(&self, own_bytes: u64, write: &mut dyn FnMut() -> bool) -> Result<()> {
         let (began, mut polls, mut has_asked) = (Instant::now(), 0, false);
         while polls <= SIBLING_POLLS {
-            let (has_evicted, refusals) = (evict_spool(&self.spools), SCRATCH_USAGE.refusals());
+            let has_evicted = evict_spool(&self.spools) || self.fragments.clear();
+            let refusals = SCRATCH_USAGE.refusals();
             if write() {
                 return Ok(());
             } else if has_evicted {

@@ -2,6 +2,7 @@
 
 use lockstep_protocol::{JobState, JobStatus};
 
+use crate::recovery::fragments::advance_past_fragments;
 use crate::support::Storage::Folder;
 use crate::support::graphs::{self, Graph};
 use crate::support::network_rig::{FAILURE_TIMEOUT, NetworkRig, Target};
@@ -214,7 +215,7 @@ fn strings_come_back_from_the_saved_graph_or_are_sorted_again_to_fit_a_checkpoin
     side_by_side([false, true], |loses_graph| {
         let mut rig = start(graphs::grid(2, 15_000), 3);
         let mut job = rig.submit("job", PATHS, [2, 3], "--checkpoint-every 10");
-        let before = job.advance_past_checkpoint(10);
+        let before = advance_past_fragments(&rig, &job, &job.advance_past_checkpoint(10));
         let store = rig.place.site.store("store");
         let lost_files = store.list("jobs/job/graph").unwrap().into_iter().filter(|_| loses_graph);
         lost_files.for_each(|file| store.delete(&file.path).unwrap());

@@ -2,6 +2,7 @@
 
 use lockstep_protocol::{JobState, JobStatus};
 
+use super::fragments::{advance_past_fragments, has_decoded};
 use super::regions::{delete_saved_graph, start};
 use crate::support::graphs::{self, Graph, scramble};
 use crate::support::network_rig::{OFTEN, Target};
@@ -116,13 +117,15 @@ fn a_worker_may_be_lost_at_any_stage_of_finding_communities() {
         ("numbering", |status| status.loaded_fraction > 0.6),
         ("shuffling", |status| status.phases.shuffle > 0.0),
     ];
-    side_by_side(moments.into_iter().zip([3, 4].into_iter().cycle()), |((_, has_come), machines)| {
+    side_by_side(moments.into_iter().zip([3, 4].into_iter().cycle()), |((name, has_come), machines)| {
         let mut rig = start(&hashed_crawl(), machines);
         let mut job = rig.submit("job", CHECKSUM, [2, 3], "");
         let before = job.creep_until(|_| 4096, has_come);
         assert_eq!(before.state, JobState::Loading);
         rig.kill(&before.workers[1].name, Target::Both);
-        assert!(job.finish().phases.regions > before.phases.regions);
+        let is_renumbered = job.finish().phases.regions > before.phases.regions;
+        // The fragments follow the shuffle at once, so they may be on their way by the time of that loss.
+        assert!(is_renumbered || (name == "shuffling" && has_decoded(&rig)));
     });
 }
 
@@ -132,7 +135,7 @@ fn communities_are_found_again_to_fit_a_checkpoint_and_pagerank_keeps_its_bits()
     side_by_side(cases, |(lost_files, loses_copies)| {
         let mut rig = start(&hashed_crawl(), 4);
         let mut job = rig.submit("job", ("pagerank --iterations 60 --damping 0.99", ""), [3, 3], OFTEN);
-        let before = job.advance_past_checkpoint(10);
+        let before = advance_past_fragments(&rig, &job, &job.advance_past_checkpoint(10));
         delete_saved_graph(&rig, &job, lost_files);
         rig.kill(&before.workers[1].name, Target::Both);
         if loses_copies {

@@ -8,6 +8,7 @@ mod contraction;
 mod control_connections;
 mod coordinator_faults;
 mod crashes;
+pub mod fragments;
 mod frequent;
 mod from_disk;
 mod guests;

@@ -2,6 +2,7 @@
 
 use lockstep_protocol::{JobState, JobStatus};
 
+use super::fragments::{advance_past_fragments, has_decoded};
 use crate::support::Storage::Folder;
 use crate::support::graphs::{self, Graph, long_road, scramble};
 use crate::support::network_rig::{FAILURE_TIMEOUT, Job, NetworkRig, OFTEN, Target};
@@ -59,14 +60,16 @@ fn a_worker_may_be_lost_at_any_stage_of_renumbering() {
         ("asking for ids", |status| status.loaded_fraction > 0.49),
         ("shuffling", |status| status.phases.shuffle > 0.0),
     ];
-    side_by_side(moments.into_iter().zip([3, 4].into_iter().cycle()), |((_, has_come), machines)| {
+    side_by_side(moments.into_iter().zip([3, 4].into_iter().cycle()), |((name, has_come), machines)| {
         let mut rig = start(&graphs::grid(100, 100).renamed(scramble), machines);
         let mut job = rig.submit("job", SSSP, [2, 3], "");
         let before =
             job.creep_until(|status| if status.loaded_fraction < 0.52 { 2048 } else { 256 }, has_come);
         assert_eq!(before.state, JobState::Loading);
         rig.kill(&before.workers[1].name, Target::Both);
-        assert!(job.finish().phases.regions > before.phases.regions);
+        let is_renumbered = job.finish().phases.regions > before.phases.regions;
+        // The fragments follow the shuffle at once, so they may be on their way by the time of that loss.
+        assert!(is_renumbered || (name == "shuffling" && has_decoded(&rig)));
     });
 }
 
@@ -83,7 +86,7 @@ fn a_checkpoint_outlives_a_lost_worker_and_any_part_of_the_saved_graph() {
     side_by_side(cases, |(files, victims)| {
         let mut rig = start(&long_road(), 3);
         let mut job = rig.submit("job", SSSP, [2, 3], OFTEN);
-        let before = job.advance_past_checkpoint(10);
+        let before = advance_past_fragments(&rig, &job, &job.advance_past_checkpoint(10));
         delete_saved_graph(&rig, &job, files);
         victims.iter().for_each(|victim| rig.kill(victim, Target::Both));
         victims.iter().skip(1).for_each(|victim| rig.launch(victim));
