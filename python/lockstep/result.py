@@ -74,7 +74,8 @@ class Result:
 
     @property
     def schema(self) -> pa.Schema:
-        with self._reading() as parts, self._open(parts[0]) as file:
+        """The columns, for which only the footer of one part is read."""
+        with self._reading() as (part, *_), reading(f"{self.url}/{part}", self._versions[part]) as file:
             return pq.read_schema(file)
 
     def batches(self) -> Generator[pa.RecordBatch, None, None]:
