@@ -193,3 +193,29 @@ def test_neither_counts_nor_a_header_are_taken_for_ids(cluster: Connection) -> N
         cluster.wcc([("a", "b")], initial=[["id", "value"], ["a", "a"], ["b", "a"]])
     with pytest.raises(UsageError, match="index of its own"):
         cluster.bfs(EDGES, hubs)
+
+
+@pytest.mark.parametrize("name", ["{}", "v{}"])
+def test_a_weight_that_is_no_number_passes_no_least_weight(
+    cluster: Connection, temporary: Path, name: str
+) -> None:
+    """These programs read no weights, so only `min_weight` needs them."""
+    one, two, three, nine = ids = [int(it) if it.isdigit() else it for it in map(name.format, (1, 2, 3, 9))]
+    rows = {"src": [one, three, two], "dst": [two, nine, three], "weight": [0.9, float("nan"), 0.1]}
+    pandas.DataFrame(rows).to_csv("edges.csv", index=False, na_rep="NA")
+    kind = "string" if isinstance(one, str) else "number"
+    fault = f'between "?{three}"? and "?{nine}"? is not a number'
+    for edges in "edges.csv", pyarrow.table(rows):
+        for tables in {"without": [nine]}, {"within": ids[:3]}:
+            found = cluster.wcc(edges, ids=kind, min_weight=0.5, **tables)
+            assert found.to_dict() == {one: one, two: one, three: three}
+        for tables in {"without": [two]}, {"within": ids}:
+            with pytest.raises(JobError, match=fault):
+                cluster.wcc(edges, ids=kind, min_weight=0.5, **tables)
+
+    job = f"pagerank --input edges.csv --ids {kind} --min-weight 0.5 --output out --without"
+    for file, left_out in ("nine.csv", nine), ("two.csv", two):
+        Path(file).write_text(f"id\n{left_out}\n")
+    do(f"lockstep run {job} nine.csv --workers 1")
+    do(f"lockstep verify {job} nine.csv")
+    assert "is not a number" in attempt(f"lockstep verify {job} two.csv").stderr

@@ -28,7 +28,8 @@ impl Dictionary {
             folder.each_string(|number, string| _ = numbers.insert(string.to_owned(), number))?;
             return Ok(Some(Dictionary(numbers)));
         }
-        let reader = Reader::new(&listing, input, Weights::Ignored)?;
+        // With `--min-weight` this reads weights. The graph's own pass checks those that stay.
+        let reader = Reader::new(&listing, input, Weights::Ignored)?.deferring_weights();
         let strings_of = |split| {
             let found = RefCell::new(HashSet::new());
             let note = |id: &str| {

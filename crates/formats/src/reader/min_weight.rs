@@ -39,6 +39,11 @@ impl MinWeight {
                     ends.extend([source, target]);
                     continue;
                 }
+                // Its check has been deferred, so its weight must reach the caller even if the others do not.
+                if self.wanted == Weights::Ignored && weight.is_some_and(f64::is_nan) {
+                    sink(Batch::Edges { sources: &[source], targets: &[target], weights: &[f64::NAN] })?;
+                    continue;
+                }
                 kept_sources.push(source);
                 kept_targets.push(target);
                 kept_weights.extend(weight.filter(|_| self.wanted != Weights::Ignored));
