@@ -125,7 +125,7 @@ fn two_files_are_one_table_only_if_their_headers_name_the_same_ends() {
 }
 
 #[test]
-fn a_line_of_several_cells_is_split_by_a_chosen_column_and_is_otherwise_no_single_id() {
+fn a_line_of_several_cells_is_split_by_a_later_column_and_is_otherwise_no_single_id() {
     let folder = Folder::new();
     let graph = InputSpec { ids: Ids::String, ..folder.write("edges.csv", "src,dst\na,b\n") };
     let table = |text: &str, columns: &[&str]| {
@@ -138,15 +138,14 @@ fn a_line_of_several_cells_is_split_by_a_chosen_column_and_is_otherwise_no_singl
             table_rows(&InputSpec { without: table(text, columns), ..graph.clone() }, VertexTable::Without);
         rows.map(|rows| Vec::from_iter(rows.into_iter().map(|row| row.0)))
     };
-    for (text, column) in [
-        ("/a 404\n/b 500\n", "1"),
-        ("/a,404\n/b,500\n", "position:1"),
-        ("404 /a\n500 /b\n", "2"),
-        ("status url\ngone /a\nodd /b\n", "url"),
-    ] {
+    for (text, column) in [("404 /a\n500 /b\n", "2"), ("status url\ngone /a\nodd /b\n", "url")] {
         assert_eq!(without(text, &[column]).unwrap(), ["/a", "/b"], "{text}");
     }
-    assert_bad_input(without("/a 404\n/b 500\n", &[]), &["one id", "--without-column 1"]);
+    for text in ["/a 404\n/b 500\n", "/a,404\n/b,500\n"] {
+        for columns in [&[][..], &["1"], &["position:1"]] {
+            assert_bad_input(without(text, columns), &["one id", "header id", "tabs", "--delimiter"]);
+        }
+    }
     assert_bad_input(without("/a Not Found\n/b Gone\n", &["1"]), &["one id", "header id", "tabs"]);
     assert_bad_input(
         Listing::list(&InputSpec { seeds: table("/a 4\n/b 5\n", &[]), ..graph.clone() }),
@@ -156,6 +155,67 @@ fn a_line_of_several_cells_is_split_by_a_chosen_column_and_is_otherwise_no_singl
     assert_eq!(without("full name\nAnn Lee\n", &["full name"]).unwrap(), ["Ann Lee"]);
     assert_eq!(without("New York\nParis\n", &["1"]).unwrap(), ["New York", "Paris"]);
     assert_eq!(without("/a,1\n/b\n", &[]).unwrap(), ["/a,1", "/b"]);
+}
+
+/// Reads the first column of a folder with these `parts` as `--without`.
+fn ids_in_parts(parts: &[&[&str]], delimiter: Option<&str>) -> lockstep_formats::Result<Vec<String>> {
+    let folder = Folder::new();
+    let graph = folder.write("edges.txt", "src,dst\na,b\n".replace(',', delimiter.unwrap_or(",")));
+    for (nth, lines) in parts.iter().enumerate() {
+        folder.write(&format!("list/{nth}.txt"), lines.join("\n") + "\n");
+    }
+    let list =
+        IdTable { url: folder.input("list").edges, columns: vec!["1".into()], may_have_weights: false };
+    let delimiter = delimiter.map(|it| it.parse().unwrap());
+    let input = InputSpec { ids: Ids::String, without: Some(list), delimiter, ..graph };
+    Ok(table_rows(&input, VertexTable::Without)?.into_iter().map(|row| row.0).collect())
+}
+
+#[test]
+fn a_list_of_whole_lines_is_read_whole_or_refused_however_it_is_divided() {
+    let titles = ["Boston", "Apollo 11", "New York", "Paris,1900", "Route 66"];
+    for delimiter in [None, Some("\t"), Some(",")] {
+        for (turn, cut) in (0..titles.len()).flat_map(|turn| (1..titles.len()).map(move |cut| (turn, cut))) {
+            let mut lines = titles;
+            lines.rotate_left(turn);
+            let parts = [&lines[..cut], &lines[cut..]];
+            let all_have = |text| parts[0].iter().all(|line| line.contains(text));
+            let found = ids_in_parts(&parts, delimiter);
+            match delimiter {
+                None if all_have(' ') || all_have(',') => assert_bad_input(found, &["could be one id"]),
+                Some(",") if parts.iter().any(|part| part[0].contains(',')) => {
+                    assert_bad_input(found, &["columns"]);
+                }
+                _ => assert_eq!(found.unwrap(), lines, "{parts:?} with {delimiter:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_given_delimiter_decides_whether_a_line_is_one_id() {
+    let parts: [&[&str]; 2] = [&["Apollo 11"], &["Gemini 4"]];
+    assert_bad_input(ids_in_parts(&parts, None), &["could be one id"]);
+    assert_eq!(ids_in_parts(&parts, Some("\t")).unwrap(), ["Apollo 11", "Gemini 4"]);
+    assert_eq!(ids_in_parts(&parts, Some(" ")).unwrap(), ["Apollo", "Gemini"]);
+}
+
+#[test]
+fn the_advice_for_seeds_before_numbers_keeps_their_weights() {
+    let folder = Folder::new();
+    let graph = InputSpec { ids: Ids::String, ..folder.write("edges.csv", "src,dst\nalice,bob\n") };
+    for text in ["alice 9\nbob 1\n", "alice,9\nbob,1\n"] {
+        let seeds = |columns: Vec<String>| {
+            let table =
+                IdTable { url: folder.write("seeds.txt", text).edges, columns, may_have_weights: true };
+            table_rows(&InputSpec { seeds: Some(table), ..graph.clone() }, VertexTable::Seeds)
+        };
+        let refusal = seeds(Vec::new()).unwrap_err().to_string();
+        let advice = refusal.split("--seed-columns ").nth(1).and_then(|it| it.split(' ').next()).unwrap();
+        let rows = seeds(advice.split(',').map(String::from).collect()).unwrap();
+        let weights = Vec::from_iter(rows.iter().map(|(id, weight)| (&**id, f64::from(*weight))));
+        assert_eq!(weights, [("alice", 9.0), ("bob", 1.0)], "{refusal}");
+    }
 }
 
 #[test]

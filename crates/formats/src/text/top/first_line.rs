@@ -69,7 +69,8 @@ impl FirstLine<'_, '_> {
         Dialect { delimiter, quotes: self.quotes(delimiter), trims }
     }
 
-    /// Whether a line with spaces could be a single string id, or the name above those. It cannot if a chosen column is elsewhere.
+    /// Whether a line with spaces could be a single string id, or the name above those. It cannot if a chosen column is elsewhere,
+    /// unless another delimiter is given.
     fn may_be_one_id(&self, line: &[u8]) -> bool {
         let request = self.request;
         let has_the_choice = match request.positions() {
@@ -79,7 +80,9 @@ impl FirstLine<'_, '_> {
             }
             None => true,
         };
-        request.table == Table::Vertices && request.ids.are_strings() && has_the_choice
+        request.table == Table::Vertices
+            && request.ids.are_strings()
+            && (has_the_choice || request.delimiter.is_some())
     }
 
     /// Some writers of tabs and spaces quote as in CSV, and others write every string as it is.
@@ -110,14 +113,21 @@ impl FirstLine<'_, '_> {
             return Err(LineProblem::UnclearDelimiter(excerpt(self.line)));
         }
         if self.request.values_are_weights && self.request.names.is_empty() {
-            self.delimiter_after_ids()?;
+            self.check_one_reading(
+                "put tabs between the cells, or pass --seed-columns 1,2 if the second is a weight for pagerank",
+            )?;
         }
         if self.request.table == Table::Vertices {
             let has_one_column = self.request.positions().is_none_or(|positions| positions == [0]);
             let tab_or_comma = possible_delimiters(self.line).into_iter().find(|byte| b"\t,".contains(byte));
             return match likeliest {
                 _ if !has_one_column => Ok(likeliest),
-                _ if !self.is_named_csv() => Ok(self.delimiter_after_ids()?.unwrap_or(b'\t')),
+                _ if !self.is_named_csv() && self.request.delimiter.is_some() => Ok(b'\t'),
+                _ if !self.is_named_csv() => self
+                    .check_one_reading(
+                        "put tabs between the cells, or pass --delimiter if the edges have the same",
+                    )
+                    .map(|()| b'\t'),
                 b';' if self.line.starts_with(b"\"") => Ok(b';'),
                 // In a list of one column, a semicolon may be part of an id.
                 b';' if self.most_rows_have(b';') => Err(LineProblem::UnclearDelimiter(excerpt(self.line))),
@@ -133,24 +143,38 @@ impl FirstLine<'_, '_> {
         Err(LineProblem::UnclearDelimiter(excerpt(self.line)))
     }
 
-    /// For a list of string ids with no header or tab. If all of its first rows have a delimiter, that may be part of each id or
-    /// may follow it. A chosen column says that it follows, unless text comes next, which is likelier the rest of a name.
-    fn delimiter_after_ids(&self) -> Result<Option<u8>, LineProblem> {
+    /// For a list of string ids with no header or tab. Fails if all of its first rows have a delimiter, which may be part of each
+    /// id or may follow it. A list whose first part has one id on each line has that in all parts.
+    fn check_one_reading(&self, advice: &'static str) -> Result<(), LineProblem> {
         let rows = Vec::from_iter([self.line].into_iter().chain(self.first_rows()).map(<[u8]>::trim_ascii));
         let is_in_all = |byte: &u8| rows.iter().all(|row| possible_delimiters(row).contains(byte));
-        let shared = Vec::from_iter(b",; ".iter().copied().filter(is_in_all));
-        if shared.is_empty() || self.is_named_csv() || self.line.contains(&b'\t') {
-            return Ok(None);
+        let is_settled = self.is_named_csv()
+            || self.line.contains(&b'\t')
+            || self.request.schema.get().is_some_and(|first| first.width == 1);
+        match is_settled || !b",; ".iter().any(is_in_all) {
+            true => Ok(()),
+            false => Err(LineProblem::IdOrCells(excerpt(self.line), advice)),
         }
-        let is_before_numbers = |&delimiter: &u8| {
-            let dialect = Dialect { delimiter, quotes: Some(true), trims: true };
-            let has_numbers = |cells: Vec<String>| cells[1..].iter().all(|it| it.parse::<f64>().is_ok());
-            rows.iter().all(|row| dialect.names(row).is_ok_and(has_numbers))
-        };
-        match shared.into_iter().find(is_before_numbers) {
-            Some(delimiter) if !self.request.names.is_empty() => Ok(Some(delimiter)),
-            Some(_) => Err(LineProblem::IdOrCells(excerpt(self.line), "pass --vertex-column 1")),
-            None => Err(LineProblem::IdOrCells(excerpt(self.line), "put tabs between the cells")),
+    }
+
+    /// `--delimiter` counts only for those parts of a list whose first line has it. Fails if it could thus cut the string ids
+    /// of some parts and not of others. This line has `width` cells.
+    pub(super) fn check_parts_are_cut_alike(&self, width: usize) -> Result<(), LineProblem> {
+        let request = self.request;
+        let may_be_in_an_id = request.table == Table::Vertices
+            && request.ids.are_strings()
+            && request.delimiter.is_some_and(|it| it.byte != b'\t');
+        match request.schema.get() {
+            Some(first) if may_be_in_an_id && (first.width == 1) != (width == 1) => {
+                Err(LineProblem::Columns(format!(
+                    "{:?} has {width} columns, but the first row of {} has {}; give all parts the same columns, and quote \
+                     an id that holds the delimiter",
+                    excerpt(self.line),
+                    first.file,
+                    first.width
+                )))
+            }
+            _ => Ok(()),
         }
     }
 

@@ -154,6 +154,7 @@ impl<'r> FirstLine<'_, 'r> {
             dialect.quotes = self.quotes(dialect.delimiter);
         }
         let mut fields = dialect.names(line)?;
+        self.check_parts_are_cut_alike(fields.len())?;
         comments.check_columns(request, dialect, header.len())?;
         let columns = match in_comment {
             Some(names) => request.by_name(url, &borrowed(names)),
