@@ -35,6 +35,6 @@ A folder's listing still reads every name, which took Python 0.6 to 0.7 s for 40
 
 ## What still grows
 
-- The start and the memory grow with the jobs since the oldest one that has not expired. At 1,000 a day and the default retention that is 30,000.
+- The start and the memory grow with the jobs that have not expired. [An open job is carried over the base](a-small-coordinator.md), and keeps no other. At 1,000 a day and the default retention that is 30,000.
 - The first start on an older store or a backup reads the whole log once, and needs the memory for that.
 - A job that finds another cluster's claim still reads that cluster's log from its start, within a deadline.

@@ -9,6 +9,7 @@ mod checkup;
 mod cluster;
 mod credentials;
 mod delimiter;
+mod details;
 mod executor;
 mod history;
 mod ids;

@@ -98,6 +98,10 @@ impl fmt::Display for MissingIds {
 pub struct AggregatorValue(String);
 
 impl AggregatorValue {
+    pub(crate) fn text_bytes(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn to_json(&self) -> Value {
         serde_json::from_str(&self.0).unwrap_or_default()
     }

@@ -151,12 +151,12 @@ impl Retention {
         };
     }
 
-    /// Returns a position before which every job has expired. One with `due` files is kept, since only its record tells those.
+    /// Returns a position before which every job that ended has expired. One with `due` files is kept, since only its record tells those.
     fn next_base(&self, ledger: &Ledger, due: &[OwnFolder]) -> u64 {
         let names = due.iter().filter_map(|(path, _)| path.split_once('/'));
         let with_files = BTreeSet::from_iter(names.map(|(_, name)| JobId::of_folder(name)));
-        let kept = ledger.jobs.values().filter(|job| !self.has_expired(job) || with_files.contains(&job.id));
-        kept.map(|job| job.earlier_runs.first().unwrap_or(job).first_position()).fold(self.horizon, u64::min)
+        let kept = ledger.runs().filter(|job| with_files.contains(&job.id));
+        kept.filter_map(JobRecord::last_base).fold(self.horizon, u64::min)
     }
 
     fn settle(&mut self, ledger: &Ledger) {
@@ -182,9 +182,9 @@ impl Retention {
                     && Owned::Job { key: 0 }.has_file(file)
             };
             let job = ledger.jobs.get(&JobId::of_folder(name));
-            let retried = job.and_then(|job| job.earlier_runs.iter().find(|run| run.folder() == path));
-            let due = match (kind, job) {
-                _ if let Some(run) = retried => Some(files_of(run)),
+            let mut earlier_runs = job.iter().flat_map(|job| &job.earlier_runs);
+            let retried = earlier_runs.find(|run| run.folder() == path || run.history_folder() == path);
+            let due = match (kind, retried.or(job)) {
                 (JobId::FOLDER, Some(job)) if job.folder() == path => {
                     job.ended_at_position.map(|_| files_of(job))
                 }

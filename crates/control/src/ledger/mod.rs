@@ -6,6 +6,7 @@
 mod ancestry;
 mod content;
 mod dates;
+mod details;
 mod entry;
 mod past;
 mod remains;
@@ -13,7 +14,7 @@ mod roster;
 mod status;
 mod timeline;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,7 +53,7 @@ pub struct Ledger {
     /// See [`Entry::SilentWorkers`]. It is 0 once a job has had as many, or a checkup has been told how many to expect.
     pub silent_workers: u32,
     submissions: usize,
-    /// The position before which it has forgotten the jobs, and when the last of those failed.
+    /// The position before which the forgotten jobs have ended, and when the last of those failed.
     pub base: u64,
     pub last_forgotten_failure_unix_seconds: f64,
     pub(crate) forgotten: Arc<Roster>,
@@ -60,6 +61,8 @@ pub struct Ledger {
     pub dates: Arc<Dates>,
     /// The entries of the leaders since the base and of a few before it, each with its position.
     leaders: Vec<(u64, Leadership)>,
+    /// The ended jobs that still have their details, each with the position of its last entry. The oldest is first.
+    with_details: VecDeque<(JobRef, u64)>,
     /// How many positions of the log this covers.
     pub length: u64,
 }
@@ -97,10 +100,12 @@ pub struct JobRecord {
     pub legacy: Option<Box<Legacy>>,
     /// How many workers it had before an upgrade made it start again, or 0.
     pub former_workers: u32,
-    /// The positions of its entries and of their authors' own, from which it can be made again. The first is its submission's.
+    /// The positions of the entries that have changed it and of their authors' own, from which it can be made again. The first is its submission's.
     pub positions: Vec<u64>,
     pub submitted_at_position: u64,
     pub ended_at_position: Option<u64>,
+    /// The position of its last entry, once only that has the details of its status.
+    pub details_at_position: Option<u64>,
     /// The position of the log since which the job has been queued or paused, if it is.
     pub waiting_since: Option<u64>,
     /// The position at which it last stopped waiting.
@@ -232,10 +237,14 @@ impl Ledger {
             if is_unknown && self.base > 0 && !matches!(entry, Entry::Submitted { .. }) {
                 continue;
             }
+            let changed = match entry {
+                Entry::Adopted { .. } | Entry::Restored { .. } => Vec::from_iter(
+                    self.jobs.values().filter(|job| job.stage != Stage::Ended).map(|job| job.id.clone()),
+                ),
+                _ => Vec::from_iter(job),
+            };
             self.apply(entry);
-            if let Some(id) = job {
-                self.note_position(&id);
-            }
+            changed.iter().for_each(|id| self.note_position(id));
         }
         self.length += 1;
     }
@@ -309,6 +318,7 @@ impl Ledger {
                 if record.stage == Stage::Ended {
                     (record.ended_at_position, record.is_held) = (Some(self.length), false);
                     self.open_jobs.retain(|open| *open != id);
+                    self.limit_details(&id);
                 } else if record.has_stopped() && std::mem::take(&mut record.is_held) {
                     self.open_jobs.push(id);
                 } else if record.is_held {
@@ -380,6 +390,7 @@ impl JobRecord {
             positions: Vec::new(),
             submitted_at_position: 0,
             ended_at_position: None,
+            details_at_position: None,
             waiting_since: None,
             running_since: 0,
             start: None,

@@ -1,8 +1,11 @@
-//! Forgetting the jobs that were submitted before a position of the log, the *base*, all of which have expired.
+//! Forgetting the jobs that ended before a position of the log, the *base*, all of which have expired.
 //!
-//! Invariant: a ledger that begins with the [`Past`] at a base, and takes the entries from there on, is the one that has taken
+//! A job that was open at the base is *carried* over it: the past says where its earlier entries are.
+//!
+//! Invariant: a ledger that begins with the [`Past`] at a base and its carried jobs, and takes the entries from there on, is the one that has taken
 //! all entries and then forgotten the same jobs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lockstep_protocol::{JobId, OlderJobs};
@@ -20,15 +23,36 @@ pub(crate) struct Past {
     /// These two may be of a later time. Taking the entries until then again leaves them as they are.
     most_workers: u32,
     silent_workers: u32,
+    #[serde(default)]
+    carried: Vec<CarriedJob>,
     /// It is empty in the snapshots of format 5.
     #[serde(default)]
     pub forgotten: Arc<Roster>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct CarriedJob {
+    id: JobId,
+    /// See [`JobRecord::number`].
+    number: usize,
+    /// Those of its [positions](JobRecord::positions) that are before the base.
+    positions: Vec<u64>,
+}
+
 impl Past {
     /// Whether its roster has every job that it leaves out.
     pub fn has_roster(&self) -> bool {
-        self.forgotten.jobs().len() == self.submissions
+        self.forgotten.jobs().len() + self.carried.len() == self.submissions
+    }
+
+    /// Returns the positions from which the carried jobs are made again, in their order.
+    pub fn carried_positions(&self) -> Vec<u64> {
+        Vec::from_iter(BTreeSet::from_iter(self.carried.iter().flat_map(|job| job.positions.clone())))
+    }
+
+    /// Returns where the job that is carried under this id was submitted. No id has two, since a retry follows an end.
+    pub fn first_position_of(&self, id: &JobId) -> Option<u64> {
+        self.carried.iter().find(|job| job.id == *id).map(|job| job.positions[0])
     }
 }
 
@@ -37,10 +61,20 @@ impl JobRecord {
     pub fn first_position(&self) -> u64 {
         self.positions[0]
     }
+
+    /// Returns the last base that leaves this job in the ledger, or `None` if every base does.
+    pub(crate) fn last_base(&self) -> Option<u64> {
+        self.ended_at_position.map(|ended| ended.max(self.first_position()))
+    }
+
+    pub(crate) fn has_ended_before(&self, base: u64) -> bool {
+        self.last_base().is_some_and(|last| last < base)
+    }
 }
 
 impl Ledger {
-    pub(crate) fn after(past: Past) -> Ledger {
+    /// `recalled` has [recalled](Ledger::recall) the past's carried jobs.
+    pub(crate) fn after(past: Past, recalled: Ledger) -> Ledger {
         let Past {
             base,
             leaders,
@@ -48,10 +82,21 @@ impl Ledger {
             last_failure_unix_seconds,
             most_workers,
             silent_workers,
+            carried,
             forgotten,
         } = past;
-        let mut ledger =
-            Ledger { base, submissions, most_workers, silent_workers, forgotten, ..Ledger::default() };
+        let Ledger { jobs, open_jobs, .. } = recalled;
+        let mut ledger = Ledger {
+            base,
+            submissions,
+            most_workers,
+            silent_workers,
+            forgotten,
+            jobs,
+            open_jobs,
+            ..Ledger::default()
+        };
+        carried.iter().for_each(|job| ledger.record_mut(&job.id).number = job.number);
         for (position, leadership) in leaders {
             ledger.length = position;
             ledger.apply(Entry::Leader(leadership));
@@ -65,7 +110,14 @@ impl Ledger {
     }
 
     pub(crate) fn past_before(&self, base: u64) -> Past {
-        let (forgotten, kept): (Vec<_>, Vec<_>) = self.runs().partition(|job| job.first_position() < base);
+        let (forgotten, kept): (Vec<_>, Vec<_>) = self.runs().partition(|job| job.has_ended_before(base));
+        let (carried, later): (Vec<_>, Vec<_>) =
+            kept.into_iter().partition(|job| job.first_position() < base);
+        let carry = |job: &JobRecord| CarriedJob {
+            id: job.id.clone(),
+            number: job.number,
+            positions: job.positions.iter().copied().filter(|&position| position < base).collect(),
+        };
         let mut older = OlderJobs {
             last_failure_unix_seconds: self.last_forgotten_failure_unix_seconds,
             ..OlderJobs::default()
@@ -76,10 +128,11 @@ impl Ledger {
             base,
             leaders: self.leaders[earlier_leaders.saturating_sub(PREDECESSORS_KEPT + 1)..earlier_leaders]
                 .to_vec(),
-            submissions: self.submissions - kept.len(),
+            submissions: self.submissions - later.len(),
             last_failure_unix_seconds: older.last_failure_unix_seconds,
             most_workers: self.most_workers,
             silent_workers: self.silent_workers,
+            carried: carried.into_iter().map(carry).collect(),
             forgotten: self
                 .forgotten
                 .with(forgotten.iter().map(|job| RosterItem::new(&job.id, job.first_position())))
@@ -90,9 +143,12 @@ impl Ledger {
     pub(crate) fn forget(&mut self, past: &Past) {
         (self.base, self.last_forgotten_failure_unix_seconds) = (past.base, past.last_failure_unix_seconds);
         self.forgotten = past.forgotten.clone();
+        let stays = |job: &JobRecord| {
+            job.first_position() >= past.base || past.first_position_of(&job.id) == Some(job.first_position())
+        };
         self.jobs.retain(|_, newest| {
-            newest.earlier_runs.retain(|job| job.first_position() >= past.base);
-            newest.first_position() >= past.base
+            newest.earlier_runs.retain(stays);
+            stays(newest)
         });
         self.unsettled.retain(|(position, _)| *position >= past.base);
         let oldest_needed = past.leaders.first().map_or(0, |(position, _)| *position);
@@ -107,12 +163,15 @@ impl Ledger {
         positions.extend(author.filter(|&author| author != own && (is_new || Some(author) > last)));
     }
 
-    /// Takes what the object at a position has for the one job that was submitted at `first`, which is being made again.
-    pub(crate) fn recall(&mut self, id: &JobId, first: u64, position: u64, mut entries: Vec<Entry>) {
-        entries.retain(|entry| match entry.job() {
-            Some(job) => job == id && position >= first,
-            None => matches!(entry, Entry::Leader(_)),
-        });
+    /// Takes what the object at a position has for the jobs that are being made again. `first_of` says where each of those was submitted.
+    pub(crate) fn recall(
+        &mut self,
+        first_of: impl Fn(&JobId) -> Option<u64>,
+        position: u64,
+        mut entries: Vec<Entry>,
+    ) {
+        entries
+            .retain(|entry| entry.job().is_none_or(|id| first_of(id).is_some_and(|first| position >= first)));
         self.length = position;
         self.extend(entries);
     }

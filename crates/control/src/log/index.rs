@@ -1,10 +1,10 @@
-//! Finds a job that the ledger has forgotten.
+//! Finds a job that the ledger has forgotten, or the details that it has dropped.
 //!
 //! The ledger's [`Roster`] says where each such job was submitted. The job's *index*, `log-snapshot/jobs/ID/POSITION-KEY`, says
 //! where its other entries are. An index only saves time: one that is missing, damaged or from another log is made again, by reading
 //! on from the submission.
 
-use lockstep_protocol::{JobId, JobRef, LogEnd, SubmissionKey};
+use lockstep_protocol::{JobId, JobRef, JobStatus, LogEnd, SubmissionKey};
 use lockstep_store::cluster::SNAPSHOT_FOLDER;
 use lockstep_store::{Bytes, Error};
 use serde::{Deserialize, Serialize};
@@ -119,17 +119,44 @@ async fn runs_at(io: &Io, files: &LogFiles, first: u64) -> Result<Vec<Run>, Erro
 
 /// Gives `None` if the index is not that of this job in this log, as after a restore.
 async fn fold(io: &Io, files: &LogFiles, run: &Run, index: &Index) -> Result<Option<JobRecord>, Error> {
+    let first_of = |id: &JobId| (*id == run.id).then_some(run.first);
+    let (mut ledger, last) = recall_jobs(io, files, &index.positions, first_of).await?;
+    Ok(ledger.jobs.remove(&run.id).filter(|job| job.ended_at_position.is_some() && last == index.last))
+}
+
+/// Returns a ledger that has [recalled](Ledger::recall) some jobs from these positions, and the last entry that it has read.
+pub(super) async fn recall_jobs(
+    io: &Io,
+    files: &LogFiles,
+    positions: &[u64],
+    first_of: impl Fn(&JobId) -> Option<u64>,
+) -> Result<(Ledger, LogEnd), Error> {
     let (mut ledger, mut last) = (Ledger::default(), LogEnd::default());
-    for batch in index.positions.chunks(MOST_READS_AT_ONCE as usize) {
+    for batch in positions.chunks(MOST_READS_AT_ONCE as usize) {
         for (&position, link) in
             batch.iter().zip(side_by_side(batch.iter().map(|&it| read(io, files, it))).await)
         {
             let Link { checksum, entries, .. } = link?;
-            ledger.recall(&run.id, run.first, position, entries);
+            ledger.recall(&first_of, position, entries);
             last = LogEnd { length: position + 1, checksum };
         }
     }
-    Ok(ledger.jobs.remove(&run.id).filter(|job| job.ended_at_position.is_some() && last == index.last))
+    Ok((ledger, last))
+}
+
+/// Returns the status with which a job has ended at this position.
+pub(super) async fn last_status(
+    io: &Io,
+    files: &LogFiles,
+    job: &JobId,
+    position: u64,
+) -> Result<JobStatus, Error> {
+    let status = |entry| match entry {
+        Entry::Job { id, tally, .. } if id == *job => Some(tally.status),
+        _ => None,
+    };
+    let lacks_end = || fault(&files.store_url, position, &format!("no longer has the end of job {job}"));
+    read(io, files, position).await?.entries.into_iter().rev().find_map(status).ok_or_else(lacks_end)
 }
 
 /// Reads the log from the job's submission to its end.

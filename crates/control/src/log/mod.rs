@@ -35,7 +35,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lockstep_protocol::{JobRef, LogEnd, LogHealth};
+use lockstep_protocol::{JobId, JobRef, JobStatus, LogEnd, LogHealth};
 use lockstep_store::Error;
 
 use self::chain::Chain;
@@ -50,7 +50,7 @@ pub use self::link::{decode, encode, encode_after, fault, needs_migration};
 pub use self::offline::{append_to, find_fault, find_ledger, has_forgotten, repair};
 pub(crate) use self::readable::check_readable;
 pub(crate) use self::reader::read_ledger;
-use self::reader::{LONGEST_STRETCH, Stretch, begin_at, outlast};
+use self::reader::{LONGEST_STRETCH, Stretch, outlast};
 use self::snapshot::{Draft, Snapshot};
 use crate::io::{Io, Task};
 use crate::ledger::{Entry, JobEvent, JobRecord, Ledger};
@@ -75,7 +75,7 @@ pub(crate) struct Log {
     ledger: Ledger,
     chain: Chain,
     /// Nothing else is read until this has found where to begin.
-    opening: Option<Task<Result<Option<Snapshot>, Error>>>,
+    opening: Option<Task<Result<(Ledger, Chain), Error>>>,
     scrub: Option<Task<Result<Scrubbed, Error>>>,
     /// How many scrubs have begun, and how many must have for the callers that wait for one.
     scrubs_begun: u64,
@@ -105,12 +105,13 @@ pub(crate) struct Ticket(u64);
 
 impl Log {
     pub fn new(io: &Io, store_url: &str, failure_timeout: Duration) -> Log {
-        let url = store_url.to_owned();
-        let open = |io: Io| async move { outlast(&io, || snapshot::find(&io, &url)).await };
+        let files = LogFiles::repairing(store_url);
+        let own_files = files.clone();
+        let open = |io: Io| async move { outlast(&io, || reader::begin(&io, &own_files)).await };
         Log {
             io: io.clone(),
             store_url: store_url.to_owned(),
-            files: LogFiles::repairing(store_url),
+            files,
             failure_timeout,
             ledger: Ledger::default(),
             chain: Chain::default(),
@@ -145,7 +146,7 @@ impl Log {
         self.chain.end()
     }
 
-    /// Returns what is to be written so that the jobs before `base` can be forgotten, if they are enough. All must have expired.
+    /// Returns what is to be written so that the jobs which ended before `base` can be forgotten, if they are enough. All must have expired.
     pub fn draft_snapshot(&self, base: u64) -> Option<Draft> {
         Draft::new(&self.ledger, &self.chain, base)
     }
@@ -154,6 +155,16 @@ impl Log {
     pub fn recall(&self, job: &JobRef) -> impl AsyncFnOnce(Io) -> Result<Option<JobRecord>, Error> + use<> {
         let (files, roster, job) = (self.files.clone(), self.ledger.forgotten.clone(), job.clone());
         async move |io| io.persist(|| index::recall(&io, &files, &roster, &job)).await
+    }
+
+    /// Returns the procedure that reads the whole status of a job which has ended at this position.
+    pub fn last_status(
+        &self,
+        job: &JobId,
+        position: u64,
+    ) -> impl AsyncFnOnce(Io) -> Result<JobStatus, Error> + use<> {
+        let (files, job) = (self.files.clone(), job.clone());
+        async move |io| io.persist(|| index::last_status(&io, &files, &job, position)).await
     }
 
     pub fn health(&self) -> LogHealth {
@@ -184,8 +195,8 @@ impl Log {
     /// Applies what has been read or appended. An error means that the log cannot be used.
     pub fn poll(&mut self) -> Result<(), Error> {
         self.may_be_behind |= self.unconfirmed_for() > self.failure_timeout;
-        if let Some(snapshot) = Task::take_result(&mut self.opening) {
-            (self.ledger, self.chain) = begin_at(snapshot?);
+        if let Some(beginning) = Task::take_result(&mut self.opening) {
+            (self.ledger, self.chain) = beginning?;
         }
         if let Some(stretch) = Task::take_result(&mut self.access) {
             let stretch = stretch?;

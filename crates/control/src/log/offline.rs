@@ -24,7 +24,7 @@ use crate::time::Tick;
 pub fn find_fault(store_url: &str, perform: impl Fn(Vec<Operation>) -> Vec<Outcome>) -> Option<String> {
     let files = LogFiles::read_only(store_url);
     let check = |io| async move {
-        let (_, chain) = begin_at(snapshot::find(&io, &files.store_url).await?);
+        let (_, chain) = reader::begin(&io, &files).await?;
         reader::read_all(&io, &files, chain.end(), drop).await?;
         check_whole(&io, &files, &chain).await
     };
@@ -60,7 +60,7 @@ pub fn repair(store_url: &str, perform: impl Fn(Vec<Operation>) -> Vec<Outcome>)
     let files = LogFiles::repairing(store_url);
     let repair = |io| async move {
         let found = snapshot::find(&io, &files.store_url).await?;
-        let (_, chain) = begin_at(found.clone());
+        let (_, chain) = begin_at(&io, &files, found.clone()).await?;
         let end = reader::read_all(&io, &files, chain.end(), drop).await?;
         check_whole(&io, &files, &chain).await?;
         deep_scrub::run(&io, &files, end, found, Duration::ZERO).await?;

@@ -5,6 +5,7 @@ use lockstep_store::Error;
 
 use super::chain::Chain;
 use super::files::{AbsentCopy, LogFiles};
+use super::index;
 use super::layout::{MOST_READS_AT_ONCE, list_from, path};
 use super::link::{self, Cursor, Link, ProofOfEntry, needs_migration};
 use super::snapshot::{self, Snapshot};
@@ -17,19 +18,31 @@ pub(super) const LONGEST_STRETCH: usize = 256;
 /// The objects at consecutive positions.
 pub(super) type Stretch = Vec<Link>;
 
-pub(super) fn begin_at(snapshot: Option<Snapshot>) -> (Ledger, Chain) {
-    snapshot.map_or_else(Default::default, |Snapshot { past, previous, .. }| {
-        let start = LogEnd { length: past.base, checksum: previous };
-        (Ledger::after(past), Chain::after(start))
-    })
+/// Returns the ledger and the chain at a snapshot's base, or at the log's start.
+pub(super) async fn begin_at(
+    io: &Io,
+    files: &LogFiles,
+    snapshot: Option<Snapshot>,
+) -> Result<(Ledger, Chain), Error> {
+    let Some(Snapshot { past, previous, .. }) = snapshot else { return Ok(Default::default()) };
+    let (positions, start) = (past.carried_positions(), LogEnd { length: past.base, checksum: previous });
+    let (carried, _) =
+        reread(|| index::recall_jobs(io, files, &positions, |id| past.first_position_of(id))).await?;
+    Ok((Ledger::after(past, carried), Chain::after(start)))
+}
+
+/// Begins at the store's snapshot, if it has one.
+pub(super) async fn begin(io: &Io, files: &LogFiles) -> Result<(Ledger, Chain), Error> {
+    begin_at(io, files, snapshot::find(io, &files.store_url).await?).await
 }
 
 /// The ledger of this cluster's store, as far as its first empty position.
 pub(crate) async fn read_ledger(io: &Io, store_url: &str) -> Result<Ledger, Error> {
-    let (mut ledger, chain) = begin_at(snapshot::find(io, store_url).await?);
+    let files = LogFiles::read_only(store_url);
+    let (mut ledger, chain) = begin(io, &files).await?;
     // The listing makes an NFS client forget that it once found an entry absent. A broken link spoils it.
     lockstep_store::outputs::if_readable(list_from(io, store_url, path, ledger.base).await)?;
-    read_all(io, &LogFiles::read_only(store_url), chain.end(), |link| ledger.extend(link.entries)).await?;
+    read_all(io, &files, chain.end(), |link| ledger.extend(link.entries)).await?;
     Ok(ledger)
 }
 

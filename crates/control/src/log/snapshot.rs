@@ -39,7 +39,7 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    /// Every job that was submitted before `base` must have expired.
+    /// Every job that ended before `base` must have expired.
     pub(super) fn at(ledger: &Ledger, chain: &Chain, base: u64) -> Snapshot {
         Snapshot {
             past: ledger.past_before(base),
@@ -74,9 +74,9 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
-    /// Every job that was submitted before `base` must have expired.
+    /// Every job that ended before `base` must have expired.
     pub(super) fn new(ledger: &Ledger, chain: &Chain, base: u64) -> Option<Draft> {
-        let jobs = Vec::from_iter(ledger.runs().filter(|job| job.first_position() < base));
+        let jobs = Vec::from_iter(ledger.runs().filter(|job| job.has_ended_before(base)));
         if jobs.len() < LEAST_JOBS {
             return None;
         }

@@ -39,6 +39,7 @@ mod scheduling;
 mod shares;
 mod silence;
 mod slowness;
+mod small_ledgers;
 mod snapshots;
 mod sound_workers;
 mod storage;

@@ -614,7 +614,7 @@ fn log_adoption(world: &mut World, store: &str) {
 }
 
 /// Adds an entry to the log of a store that has no coordinator.
-fn log_alone(world: &mut World, store: &str, entry: Entry) {
+pub fn log_alone(world: &mut World, store: &str, entry: Entry) {
     let length = world.storage.under(&format!("{store}/log")).len() as u64;
     let url = |position| format!("{store}/{}", log::path(position));
     let end = LogEnd { length, checksum: sealed::checksum_of(&world.storage.objects[&url(length - 1)]) };

@@ -14,23 +14,23 @@ use lockstep_protocol::{
 use crate::log_faults::{length, log_of};
 use crate::world::*;
 
-const BASE: &str = "/store/log-snapshot/base";
+pub const BASE: &str = "/store/log-snapshot/base";
 
-fn submit_failure(world: &mut World, name: &str, submitter: Submitter) -> Reply {
+pub fn submit_failure(world: &mut World, name: &str, submitter: Submitter) -> Reply {
     let input = SubmittedInput::Bad("no such input".into());
     let reply = world.ask(Request::Submit(id(name), spec(name, 1).into(), submitter, input));
     world.run(MOMENT);
     reply
 }
 
-fn fail_jobs(world: &mut World, prefix: &str) {
+pub fn fail_jobs(world: &mut World, prefix: &str) {
     for number in 0..70 {
         assert_eq!(submit_failure(world, &format!("{prefix}-{number}"), SUBMISSION), Reply::Submitted);
     }
 }
 
 /// Each new leader sweeps at once. The first sweep deletes what has expired, and the second can forget it.
-fn restart_twice_after(world: &mut World, time: Duration) {
+pub fn restart_twice_after(world: &mut World, time: Duration) {
     world.storage.age_by(time);
     for _ in 0..2 {
         world.kill_coordinator(world.coordinators.len() - 1);
@@ -39,7 +39,7 @@ fn restart_twice_after(world: &mut World, time: Duration) {
     }
 }
 
-fn known(world: &World) -> Vec<String> {
+pub fn known(world: &World) -> Vec<String> {
     world.coordinators.last().unwrap().machine.ledger().jobs.keys().map(|it| it.0.clone()).collect()
 }
 

@@ -1,31 +1,23 @@
-//! Finds the job of a request that the ledger has forgotten, so that it is answered as it was before.
-//!
-//! Anybody may ask for such a job, and it may have thousands of entries. So one is read at a time, for all who wait for it, and
-//! the last few are kept.
+//! Finds the job of a request that the ledger has forgotten, or the details of its status, so that it is answered as it was before.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 
-use lockstep_protocol::{JobRef, Refusal, Reply};
-use lockstep_store::Error;
+use lockstep_protocol::{JobId, JobRef, JobStatus, Reply};
 
 use super::decision::SubmissionDecision;
+use super::lookups::Lookups;
 use crate::Tick;
-use crate::io::{Io, Task};
+use crate::io::Io;
 use crate::ledger::JobRecord;
 use crate::log::Log;
-
-const MOST_KEPT: usize = 32;
-
-type Recalled = Result<Option<Rc<JobRecord>>, Error>;
 
 /// What it has found holds only for one base of the ledger.
 #[derive(Default)]
 pub(super) struct Recalls {
     base: u64,
-    running: Option<Task<(JobRef, Recalled)>>,
-    /// Each comes with the time at which it ended. The newest is first.
-    finished: VecDeque<(JobRef, Recalled, Tick)>,
+    jobs: Lookups<JobRef, Option<Rc<JobRecord>>>,
+    /// By the job and the position of its end.
+    statuses: Lookups<(JobId, u64), JobStatus>,
 }
 
 /// The job that one caller has been given, and the ledger's base at that time.
@@ -40,10 +32,8 @@ impl Recalls {
         if self.base != log.ledger().base {
             *self = Recalls { base: log.ledger().base, ..Recalls::default() };
         }
-        if let Some((job, recalled)) = Task::take_result(&mut self.running) {
-            self.finished.truncate(MOST_KEPT - 1);
-            self.finished.push_front((job, recalled, io.now()));
-        }
+        self.jobs.step(io);
+        self.statuses.step(io);
     }
 
     /// Returns the job if it is in the log and not in the ledger, or what to do for as long as that is not known.
@@ -62,26 +52,33 @@ impl Recalls {
         if own.base == self.base && own.found.is_some() {
             return Ok(own.found.clone());
         }
-        let mut finished = self.finished.iter();
-        match finished.find(|(it, recalled, ended)| it == job && (recalled.is_ok() || *ended >= since)) {
-            Some((_, Ok(found), _)) => {
-                *own = Forgotten { base: self.base, found: found.clone() };
-                Ok(found.clone())
-            }
-            Some((_, Err(error), _)) => {
-                let why = format!("cannot read the expired job {}: {error}", job.id);
-                Err(SubmissionDecision::Tell(Reply::Refused(Refusal::Other, why)).into())
-            }
-            None => {
-                self.running.get_or_insert_with(|| {
-                    let (recall, job) = (log.recall(job), job.clone());
-                    Task::start(
-                        io,
-                        |io| async move { (job, recall(io).await.map(|found| found.map(Rc::new))) },
-                    )
-                });
-                Err(SubmissionDecision::Wait.into())
+        let (recall, subject) = (log.recall(job), || format!("the expired job {}", job.id));
+        let read = async move |io| Ok(recall(io).await?.map(Rc::new));
+        let found = self.jobs.find(io, (job.clone(), since), subject, read)?;
+        *own = Forgotten { base: self.base, found: found.clone() };
+        Ok(found.clone())
+    }
+
+    /// Gives the status in a decision the details that the ledger has dropped, or holds the decision back until they are read.
+    pub fn complete(
+        &mut self,
+        io: &Io,
+        log: &Log,
+        since: Tick,
+        mut decision: SubmissionDecision,
+    ) -> SubmissionDecision {
+        if let SubmissionDecision::Tell(reply) | SubmissionDecision::TellIfStillLeading(reply) = &mut decision
+            && let Reply::Job { status, .. } | Reply::SubmittedBefore(status, _) = reply
+            && let Some(record) = log.ledger().find(&JobRef::from(&**status))
+            && let Some(position) = record.details_at_position
+        {
+            let subject = || format!("the remarks and aggregators of job {}", record.id);
+            let read = log.last_status(&record.id, position);
+            match self.statuses.find(io, ((record.id.clone(), position), since), subject, read) {
+                Ok(whole) => status.restore_details(whole),
+                Err(meanwhile) => return *meanwhile,
             }
         }
+        decision
     }
 }

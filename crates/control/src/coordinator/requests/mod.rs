@@ -9,6 +9,7 @@
 mod decision;
 mod forgotten;
 mod held;
+mod lookups;
 mod submission;
 mod view;
 
@@ -109,7 +110,8 @@ impl Requests {
             // No successor could read a job that is logged behind a hole.
             let awaits_scrub =
                 matches!(caller.request, Request::Submit(..)) && !log.has_scrubbed(&mut caller.scrub);
-            let answer = match caller.rule(&self.io, view, log, &mut self.readings, &mut self.recalls) {
+            let decision = caller.rule(&self.io, view, log, &mut self.readings, &mut self.recalls);
+            let answer = match self.recalls.complete(&self.io, log, caller.since, decision) {
                 SubmissionDecision::Log(_) if awaits_scrub => None,
                 SubmissionDecision::Wait => None,
                 SubmissionDecision::Tell(answer) => caller.prove(&self.io, log, answer),

@@ -84,11 +84,16 @@ impl View<'_> {
         records.sort_by_key(|record| record.number);
         let refused =
             self.membership.refused().map(|(name, build)| WorkerBuild { name: name.to_owned(), build });
+        let brief = |record| {
+            let mut status = self.job(record);
+            status.drop_details();
+            status
+        };
         ClusterStatus {
             build: self.config.build,
             refused_workers: refused.collect(),
             workers: self.membership.joined().map(worker_status).collect(),
-            jobs: records.into_iter().map(|record| self.job(record)).collect(),
+            jobs: records.into_iter().map(brief).collect(),
             older_jobs,
             workers_before_migration: ledger.silent_workers,
             peak_store_transfers: self.peak_store_transfers,
