@@ -45,5 +45,6 @@ pub use hung_calls::watch_hung_calls;
 pub use inspector::{declared_ids, end_inspectors, inspect};
 pub use known_stores::check_store_mounted;
 pub use lockstep_control::{describe, fingerprint};
+pub use mounts::check_folder as check_folder_mounted;
 pub use notice::expect_notice;
 pub use worker::{WorkerOptions, remove_state_of_run, serve_worker};

@@ -8,7 +8,7 @@ use lockstep_generate::{Base, GraphSpec, Ids, Kind, Recipe, StreetWeights, Stree
 use lockstep_protocol::OutputFormat;
 
 use super::values::{self, one_of};
-use super::{InputArgs, ProgramArgs, UsageError};
+use super::{FstabArg, InputArgs, ProgramArgs, UsageError};
 
 const DEFAULT_SCALE: u32 = 20;
 
@@ -99,6 +99,8 @@ pub struct GenerateArgs {
     /// chain: make this many vertices
     #[arg(long, value_name = "N", conflicts_with = "scale")]
     length: Option<u64>,
+    #[command(flatten)]
+    pub fstab: FstabArg,
 }
 
 impl GenerateArgs {

@@ -14,6 +14,10 @@ use crate::{display, own_build};
 const VERTICES_PER_FILE: u64 = 1 << 18;
 
 pub fn generate(args: GenerateArgs) -> Result<()> {
+    args.fstab.apply();
+    for folder in [&args.output].into_iter().chain(&args.vertices_output) {
+        lockstep_node::check_folder_mounted("output", folder).map_err(anyhow::Error::msg)?;
+    }
     let recipe = args.to_recipe()?;
     let count = args.files.unwrap_or(recipe.positions().div_ceil(VERTICES_PER_FILE).try_into()?);
     let files = Files {

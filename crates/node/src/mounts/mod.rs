@@ -19,7 +19,8 @@ pub(crate) fn check_job(store_url: &str, spec: &JobSpec) -> Result<(), String> {
     if fstab::is_ignored() { Ok(()) } else { check_input(&MissingDisks::of_this_machine(), &spec.input) }
 }
 
-pub(crate) fn check_folder(role: &str, url: &str) -> Result<(), String> {
+/// Refuses a folder that needs such a disk. The refusal calls it by its `role`, such as "output".
+pub fn check_folder(role: &str, url: &str) -> Result<(), String> {
     if fstab::is_ignored() {
         Ok(())
     } else {

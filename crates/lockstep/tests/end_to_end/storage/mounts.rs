@@ -104,8 +104,12 @@ fn every_command_refuses_a_path_whose_listed_disk_is_missing_unless_it_is_told_t
     }
     assert!(lockstep("doctor --store in/disk/store").exited_with(1, &[]).stdout.contains("/etc/fstab"));
     with_fstab(&site, "in/disk auto", "exec $0 coordinator --store in/disk/store").await_log(phrases[1]);
+    lockstep("generate web --scale 8 --output in/disk/made").exited_with(1, &phrases);
+    lockstep("generate --base in/edges.tsv --scale 8 --output made --vertices-output in/disk/made")
+        .exited_with(1, &phrases);
     assert_eq!(site.names_in("in/disk"), ["old.tsv"]);
 
+    lockstep("generate web --scale 8 --output in/disk/made --ignore-fstab").succeeded();
     lockstep(&format!("{run} --store in/disk/store --ignore-fstab")).succeeded();
     lockstep("prepare --store store --input in/disk/old.tsv --output in/disk/out --ignore-fstab").succeeded();
 }
