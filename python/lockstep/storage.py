@@ -160,10 +160,14 @@ def reading(url: str, version: Version) -> Iterator[pa.NativeFile]:
 
 @contextmanager
 def creating(url: str) -> Iterator[IO[bytes]]:
-    """Opens a new file to write, and makes its folder. It raises `OSError` unless all is written."""
+    """Opens a new file to write, and makes its folder. It raises `OSError` unless all is written.
+
+    Whatever the umask, other users can write to neither, since a cluster would not trust its store then.
+    """
     if (path := local_path(url)) is not None and not _is_written_for_another(path):
-        os.makedirs(os.path.dirname(path), exist_ok=True)
-        with open(path, "wb") as file:
+        for folder in reversed([it for it in Path(path).parents if not it.exists()]):
+            folder.mkdir(0o775, exist_ok=True)
+        with open(path, "wb", opener=functools.partial(os.open, mode=0o664)) as file:
             yield file
         return
     with _command("files", "put", url) as process:

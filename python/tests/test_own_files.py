@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import subprocess
 import sys
 import tempfile
 from collections.abc import Callable
@@ -202,3 +203,29 @@ def test_a_job_whose_input_a_restore_has_touched_is_held(site: Site, has_listing
     if verdict == "resume":
         do(f"lockstep verify {job}")
     wait_until(lambda: not list(Path().glob(".*lockstep*")))
+
+
+def test_no_umask_opens_the_clients_folder_to_all_and_one_that_is_open_is_refused(site: Site) -> None:
+    script = """
+import os, pathlib, sys, lockstep
+os.umask(0)
+with lockstep.connect(sys.argv[1]) as cluster:
+    result = cluster.wcc("generated:chain?length=10")
+    job = cluster.submit("wcc", [(1, 2)], workers=2)
+    files = [pathlib.Path(sys.argv[1], "clients"), *pathlib.Path(sys.argv[1], "clients").rglob("*")]
+    assert {"edges.parquet", "_SUCCESS"} <= {it.name for it in files}, files
+    assert not [it for it in files if it.stat().st_mode & 0o002]
+"""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as store:
+        os.chmod(store, 0o755)
+        umask = os.umask(0)
+        try:
+            leader = site.lead(store)
+            site.work(store=store)
+        finally:
+            os.umask(umask)
+        subprocess.run([sys.executable, "-c", script, store], check=True)
+        stop(leader)
+        os.makedirs(f"{store}/clients", exist_ok=True)
+        os.chmod(f"{store}/clients", 0o777)
+        assert f"can write to {store}/clients" in attempt(f"lockstep coordinator --store {store}").stderr

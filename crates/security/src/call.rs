@@ -47,10 +47,10 @@ impl Connection {
     /// At the caller: greets the worker, and gives the link to its executor.
     pub fn call(self, identity: &Identity, hello: PeerHello, timeout: Duration) -> io::Result<Stream> {
         self.greet(hello)?;
-        let (needs_session, socket) = (self.needs_second_session(), self.stream.into_socket());
+        let (needs_session, socket) = (self.needs_second_session(), self.stream.into_socket()?);
         socket.set_read_timeout(Some(timeout))?;
         if !needs_session {
-            return Ok(Stream::clear(socket));
+            return Ok(Stream::clear(identity.sockets.admit(socket)?));
         }
         let second = Handshake::as_server(identity, socket)?.complete(timeout)?;
         second.await_step(Step::Answer(hello))?;
@@ -74,7 +74,7 @@ impl Connection {
         match channel::receive(&self.stream)? {
             Step::Greeting(hello) => {
                 let call = Call { hello, needs_session: self.needs_second_session() };
-                Ok(Caller::Executor(call, self.stream.into_socket()))
+                Ok(Caller::Executor(call, self.stream.into_socket()?))
             }
             Step::AskingForFiles(name) => {
                 channel::send(&self.stream, &Step::ServingFiles)?;
@@ -99,7 +99,7 @@ impl Connection {
     }
 
     fn into_link(self) -> Stream {
-        if self.needs_encryption { self.stream } else { Stream::unprotected(self.stream.into_socket()) }
+        if self.needs_encryption { self.stream } else { self.stream.into_unprotected() }
     }
 }
 
@@ -113,7 +113,7 @@ impl Stream {
     ) -> io::Result<Stream> {
         socket.set_read_timeout(Some(timeout))?;
         if !call.needs_session {
-            return Ok(Stream::clear(socket));
+            return Ok(Stream::clear(identity.sockets.admit(socket)?));
         }
         let second = Handshake::as_client(identity, socket)?.complete(timeout)?;
         channel::send(&second.stream, &Step::Answer(call.hello))?;

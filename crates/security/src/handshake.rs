@@ -5,6 +5,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lockstep_protocol::channel;
@@ -18,7 +19,7 @@ use crate::{Error, Identity, Introduction, Stream};
 const MOST_RECEIVED_BYTES: u64 = 4 << 10;
 
 pub struct Handshake {
-    socket: TcpStream,
+    socket: Arc<TcpStream>,
     session: Box<rustls::Connection>,
     allowance_bytes: u64,
     own_terms: Terms,
@@ -54,7 +55,7 @@ impl Handshake {
         socket.set_nonblocking(true)?;
         Ok(Handshake {
             own_terms: Terms::of(&socket, identity.credentials().tls)?,
-            socket,
+            socket: identity.sockets.admit(socket)?,
             session: Box::new(session),
             allowance_bytes: MOST_RECEIVED_BYTES,
             has_sent_terms: false,
@@ -77,7 +78,7 @@ impl Handshake {
             if self.allowance_bytes == 0 {
                 return Err(Error::Garbage("its handshake is too long".into()));
             }
-            match self.session.read_tls(&mut (&self.socket).take(self.allowance_bytes)) {
+            match self.session.read_tls(&mut (&*self.socket).take(self.allowance_bytes)) {
                 Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "it hung up").into()),
                 Ok(bytes) => self.allowance_bytes -= bytes as u64,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
@@ -127,7 +128,7 @@ impl Handshake {
             self.session.writer().write_all(&channel::encode(&self.own_terms))?;
         }
         while self.session.wants_write() {
-            self.session.write_tls(&mut &self.socket)?;
+            self.session.write_tls(&mut &*self.socket)?;
         }
         Ok(())
     }

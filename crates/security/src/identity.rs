@@ -18,6 +18,7 @@ use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme};
 
 use crate::entropy::{KernelRandom, KernelX25519};
+use crate::sockets::Sockets;
 use crate::{Error, Secret};
 
 /// The key, with the TLS settings for both ends of a connection. Clones are cheap.
@@ -26,6 +27,7 @@ pub struct Identity {
     credentials: Credentials,
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
+    pub(crate) sockets: Arc<Sockets>,
 }
 
 impl Identity {
@@ -62,7 +64,12 @@ impl Identity {
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
         server.send_tls13_tickets = 0;
-        Identity { credentials, client: client.into(), server: server.into() }
+        Identity { credentials, client: client.into(), server: server.into(), sockets: Sockets::new().into() }
+    }
+
+    /// Ends every connection that was made with this identity or a clone of it, and lets no further one be made.
+    pub fn revoke(&self) {
+        self.sockets.close();
     }
 
     /// Returns what another process needs to make the same identity.

@@ -11,6 +11,7 @@ mod handshake;
 mod identity;
 mod introduction;
 mod secret;
+mod sockets;
 mod stream;
 mod terms;
 

@@ -5,6 +5,7 @@
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg};
@@ -14,7 +15,7 @@ const DEFAULT_BUFFER_BYTES: usize = 4 << 10;
 
 /// What is written has all reached the kernel only when a `flush` has succeeded.
 pub struct Stream {
-    socket: TcpStream,
+    socket: Arc<TcpStream>,
     cipher: Option<Box<Cipher>>,
     is_unprotected: bool,
 }
@@ -49,12 +50,13 @@ impl Records {
 
 impl Stream {
     /// Wraps a socket whose two ends are in one kernel.
-    pub fn clear(socket: TcpStream) -> Stream {
-        Stream { socket, cipher: None, is_unprotected: false }
+    pub fn clear(socket: impl Into<Arc<TcpStream>>) -> Stream {
+        Stream { socket: socket.into(), cipher: None, is_unprotected: false }
     }
 
-    pub(crate) fn unprotected(socket: TcpStream) -> Stream {
-        Stream { socket, cipher: None, is_unprotected: true }
+    /// Drops the session, as [`Self::into_socket`] does.
+    pub(crate) fn into_unprotected(self) -> Stream {
+        Stream { socket: self.socket, cipher: None, is_unprotected: true }
     }
 
     /// Returns whether bytes could be damaged on their way without a read failing. Both ends give the same answer.
@@ -62,7 +64,7 @@ impl Stream {
         self.is_unprotected
     }
 
-    pub(crate) fn encrypted(socket: TcpStream, session: rustls::Connection) -> Stream {
+    pub(crate) fn encrypted(socket: Arc<TcpStream>, session: rustls::Connection) -> Stream {
         let (received, unsent) = Default::default();
         let cipher = Cipher { session: session.into(), received, unsent, buffer_bytes: 0 };
         Stream { socket, cipher: Some(cipher.into()), is_unprotected: false }
@@ -88,8 +90,9 @@ impl Stream {
     }
 
     /// Drops the session. The ends must agree on the moment, so that nothing of it is still on its way.
-    pub fn into_socket(self) -> TcpStream {
-        self.socket
+    pub(crate) fn into_socket(self) -> io::Result<TcpStream> {
+        // Only a revocation that is under way shares it.
+        Arc::into_inner(self.socket).ok_or(ErrorKind::ConnectionAborted.into())
     }
 
     /// Whether a read can get on even if the socket has nothing.
@@ -192,7 +195,7 @@ fn receive(socket: &TcpStream, buffer: &mut Vec<u8>, most_bytes: usize) -> io::R
 
 impl Read for &Stream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Some(cipher) = &self.cipher else { return (&self.socket).read(buffer) };
+        let Some(cipher) = &self.cipher else { return (&*self.socket).read(buffer) };
         cipher.read(&self.socket, |plaintext| {
             let bytes = plaintext.len().min(buffer.len());
             buffer[..bytes].copy_from_slice(&plaintext[..bytes]);
@@ -209,7 +212,7 @@ impl Write for &Stream {
     fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
         match &self.cipher {
             Some(cipher) => cipher.write(&self.socket, slices),
-            None => (&self.socket).write_vectored(slices),
+            None => (&*self.socket).write_vectored(slices),
         }
     }
 

@@ -190,3 +190,24 @@ fn files_are_encrypted_even_on_a_direct_connection() {
         assert_ne!(&on_the_wire, b"a value");
     }
 }
+
+#[test]
+fn a_revoked_identity_ends_its_links_of_every_kind_and_makes_no_more() {
+    let cases = [(Tls::Always, sockets()), (Tls::Auto, sockets()), (Tls::Never, relayed_sockets())];
+    for (tls, pair) in cases {
+        let secret = Secret::random();
+        let [theirs, ours] = [(); 2].map(|()| Identity::of(&secret, tls));
+        let [caller, worker] = complete(begin(&theirs, &ours, pair)).map(Result::unwrap);
+        let calling = thread::spawn(move || caller.call(&theirs, HELLO, TIMEOUT).unwrap());
+        let (call, socket) = worker.take_call(TIMEOUT).unwrap();
+        let (own_end, their_end) =
+            (Stream::answer(&ours, call, socket, TIMEOUT).unwrap(), calling.join().unwrap());
+        ours.clone().revoke();
+        assert_eq!(
+            [own_end, their_end].each_ref().map(|mut end| end.read(&mut [0]).unwrap()),
+            [0, 0],
+            "{tls:?}"
+        );
+        assert!(sockets().into_iter().all(|socket| Handshake::as_server(&ours, socket).is_err()));
+    }
+}

@@ -43,8 +43,9 @@ pub const BACKUP_MARK: &str = "backup.lockstep";
 /// The first entry of the log, and the secret. Each may be lost or replaced while another stays.
 const MARKS: [&str; 3] = [FIRST_ENTRY[0], FIRST_ENTRY[1], SECRET];
 
-/// Whoever can change one of these can run code on the workers.
-const TRUSTED: [&str; 7] = ["", SECRET, LOG_FOLDER, LOG_COPY_FOLDER, SNAPSHOT_FOLDER, "coordinators", "jobs"];
+/// Whoever can change one of these can run code on the workers, or forge a client's tables and results.
+const TRUSTED: [&str; 8] =
+    ["", SECRET, LOG_FOLDER, LOG_COPY_FOLDER, SNAPSHOT_FOLDER, "coordinators", "jobs", "clients"];
 
 /// Opens the store that a user has named as a cluster's. Anybody's links may lead there, although its files are private.
 pub fn open(url: &str) -> Result<Store> {

@@ -3,8 +3,11 @@
 //! They get there in the URL of an endpoint or a proxy, in a signed query, and in a server's complaint, which
 //! may quote the request.
 
+use std::collections::VecDeque;
 use std::env;
 use std::sync::LazyLock;
+
+use parking_lot::RwLock;
 
 const MASK: &str = "***";
 
@@ -20,7 +23,24 @@ static SECRETS: LazyLock<Vec<String>> = LazyLock::new(|| {
     variables.flat_map(|(name, value)| secrets_in(&name, &value)).collect()
 });
 
-/// Masks each URL's user and password, a query that may be signed, and the environment's keys to buckets. JSON stays valid, since no
+/// Temporary credentials are renewed for as long as a process lives. One that is still in use is noted again by its next request.
+const MOST_OBTAINED_SECRETS: usize = 64;
+
+/// The oldest is first.
+static OBTAINED_SECRETS: RwLock<VecDeque<String>> = RwLock::new(VecDeque::new());
+
+/// Has a secret masked that a request is about to use.
+pub(crate) fn note_secret(secret: &str) {
+    if secret.len() >= SHORTEST_SECRET_BYTES && !OBTAINED_SECRETS.read().iter().any(|it| it == secret) {
+        let mut secrets = OBTAINED_SECRETS.write();
+        if secrets.len() == MOST_OBTAINED_SECRETS {
+            secrets.pop_front();
+        }
+        secrets.push_back(secret.to_owned());
+    }
+}
+
+/// Masks each URL's user and password, a query that may be signed, and the keys to buckets that this process has. JSON stays valid, since no
 /// quote or escape is touched.
 ///
 /// ```
@@ -28,7 +48,8 @@ static SECRETS: LazyLock<Vec<String>> = LazyLock::new(|| {
 /// assert_eq!(masked, "no answer from http://***@host/a?*** for s3://b/c?");
 /// ```
 pub fn mask_credentials(text: &str) -> String {
-    let text = SECRETS.iter().fold(text.to_owned(), |text, secret| text.replace(secret, MASK));
+    let mask = |text: String, secret: &String| text.replace(secret, MASK);
+    let text = SECRETS.iter().chain(&*OBTAINED_SECRETS.read()).fold(text.to_owned(), mask);
     let (mut safe, mut rest) = (String::with_capacity(text.len()), text.as_str());
     // How much of the text follows the present word. A word may hold very many URLs, so its end is sought only once.
     let mut beyond_word = usize::MAX;

@@ -48,6 +48,7 @@ pub use bytes::Bytes;
 pub use credentials::mask_credentials;
 pub use error::{Error, Result};
 pub use folder::leads_into_a_loop;
+pub use folder::lists::check_list;
 pub use lockstep_protocol::Place;
 pub use object::{IncompleteUpload, MOST_LABEL_BYTES, Object};
 pub use owned::Owned;

@@ -213,7 +213,11 @@ impl ControlChannel {
                 (ToExecutor::Credentials(credentials), _) => {
                     let identity = Identity::new(credentials);
                     state.current.iter().for_each(|current| current.mesh.set_identity(identity.clone()));
-                    state.identity = Some(identity);
+                    // A worker sends credentials again only when the secret has been replaced.
+                    if let Some(before) = state.identity.replace(identity) {
+                        before.revoke();
+                        state.early_calls.clear();
+                    }
                 }
                 (ToExecutor::Begin(plan, rank), _) => self.begin(&mut state, job, plan, rank),
                 (ToExecutor::Orders(orders), _) => state.member.handle_orders(orders),

@@ -4,10 +4,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::path::Path;
 
 use lockstep_protocol::InputSpec;
 pub use lockstep_protocol::LIST_SCHEME;
-use lockstep_store::{Object, absolute_url, real_url, split_url};
+use lockstep_store::{Object, absolute_url, check_list, real_url, split_url};
 
 use super::find::{self, FileSet};
 use crate::{Error, Result};
@@ -111,5 +112,10 @@ fn entries(list: &str) -> Result<Vec<String>> {
         let url = if is_absolute { line.to_owned() } else { format!("{folder}/{line}") };
         absolute_url(&url).map_err(|error| Error::BadInput(format!("{list} has a bad line: {error}")))
     };
-    text.lines().filter(|line| !line.is_empty()).map(resolve).collect()
+    let urls = text.lines().filter(|line| !line.is_empty()).map(resolve).collect::<Result<Vec<_>>>()?;
+    if folder.starts_with('/') {
+        let path = Path::new(&folder).join(&name);
+        check_list(&path, &bytes, &urls).map_err(|error| Error::from_store(list, error))?;
+    }
+    Ok(urls)
 }

@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use anyhow::{Context, Result};
 use lockstep_node::fingerprint;
 use lockstep_store::{Object, Store, split_url};
+use rustix::fs::Mode;
+use rustix::process::umask;
 
 use crate::args::FilesArgs;
 use crate::display;
@@ -30,6 +32,8 @@ pub fn files(args: FilesArgs) -> Result<()> {
             Ok(io::stdout().flush()?)
         }
         FilesArgs::Put { url } => {
+            // The file goes into a cluster's store, which is not trusted if all users can write there.
+            umask(umask(Mode::WOTH) | Mode::WOTH);
             let (folder, path) = within_folder(&url)?;
             let mut writer = folder.writer(&path)?;
             io::copy(&mut io::stdin().lock(), &mut writer)?;

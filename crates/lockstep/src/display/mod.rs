@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use lockstep_node::PageLink;
-use lockstep_protocol::JobStatus;
+use lockstep_protocol::{JobStatus, printable};
 use tabwriter::TabWriter;
 use tracing::Level;
 
@@ -22,7 +22,7 @@ pub use status::{job_text, summary};
 
 /// Writes a line to standard output.
 pub fn result(line: impl Display) -> Result<()> {
-    match writeln!(io::stdout(), "{line}") {
+    match writeln!(io::stdout(), "{}", printable(&line.to_string())) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         outcome => outcome.context("cannot write to standard output"),
     }

@@ -59,7 +59,7 @@ impl Progress {
                 .for_each(|warning| self.bar.suspend(|| note(format!("warning: {warning}"))));
         }
         let (text, fraction) = describe(status);
-        let line = format!("[{:6.1} s] {text}", status.seconds.total);
+        let line = format!("[{:6.1} s] {}", status.seconds.total, lockstep_protocol::printable(&text));
         if driven::is_on() {
             return note(serde_json::json!({ "progress": { "line": line, "fraction": fraction } }));
         }

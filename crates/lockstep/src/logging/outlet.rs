@@ -53,5 +53,5 @@ fn write_each(lines: &Receiver<Pending>) {
 
 /// Other processes may share standard error. A reader that has gone away is no error.
 fn write_now(line: &str) {
-    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
+    let _ = io::stderr().write_all((lockstep_protocol::printable(line) + "\n").as_bytes());
 }

@@ -70,13 +70,14 @@ impl Keyring {
         self.known().map_or_else(|| Ok(self.adopt(&self.read_secret()?)), Ok)
     }
 
+    /// Ends the connections of the secret before, which may have leaked.
     pub fn adopt(&self, secret: &Secret) -> Identity {
-        let identity = Identity::of(secret, self.tls);
-        let before = self.identity.lock().replace(identity.clone());
-        if before.is_some_and(|before| before.credentials() != identity.credentials()) {
+        let (identity, mut known) = (Identity::of(secret, self.tls), self.identity.lock());
+        if let Some(before) = known.take_if(|it| it.credentials() != identity.credentials()) {
+            before.revoke();
             tracing::info!("the store has a new secret, which this process now uses");
         }
-        identity
+        known.get_or_insert(identity).clone()
     }
 
     /// Takes note of why a handshake failed. Never waits.

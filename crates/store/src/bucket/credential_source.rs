@@ -9,14 +9,18 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
+use object_store::aws::AwsCredential;
+use object_store::azure::AzureCredential;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
 };
+use object_store::gcp::GcpCredential;
 use object_store::{ClientOptions, CredentialProvider, RetryError};
 use parking_lot::Mutex;
 
 use super::causes::{code_in, find, is_of_wrong_server, tls_error};
+use crate::credentials::note_secret;
 
 /// Where the library asks for the machine's own credentials, if the environment has none.
 const METADATA_PATHS: [&str; 4] =
@@ -38,6 +42,36 @@ const PASSING_CODES: [&str; 4] =
 const EXPIRED_LOGIN: &str = "\"invalid_grant\"";
 
 type Provider<C> = Arc<dyn CredentialProvider<Credential = C>>;
+
+pub(super) trait Credential: Debug + Send + Sync + 'static {
+    /// Returns the parts that no message may show.
+    fn secrets(&self) -> Vec<&str>;
+}
+
+impl Credential for AwsCredential {
+    fn secrets(&self) -> Vec<&str> {
+        self.token.as_deref().into_iter().chain([&*self.secret_key]).collect()
+    }
+}
+
+impl Credential for GcpCredential {
+    fn secrets(&self) -> Vec<&str> {
+        vec![&self.bearer]
+    }
+}
+
+impl Credential for AzureCredential {
+    fn secrets(&self) -> Vec<&str> {
+        match self {
+            // It only signs, and is in no request.
+            AzureCredential::AccessKey(_) => Vec::new(),
+            AzureCredential::SASToken(query) => {
+                query.iter().filter(|(name, _)| name == "sig").map(|(_, value)| value.as_str()).collect()
+            }
+            AzureCredential::BearerToken(token) => vec![token],
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Outlook {
@@ -65,7 +99,7 @@ pub(super) struct CredentialSource {
 }
 
 impl CredentialSource {
-    pub fn watch<C: Debug + Send + Sync + 'static>(&self, provider: &Provider<C>) -> Provider<C> {
+    pub fn watch<C: Credential>(&self, provider: &Provider<C>) -> Provider<C> {
         Arc::new(Watched { provider: provider.clone(), source: self.clone(), denied_since: Mutex::new(None) })
     }
 }
@@ -78,7 +112,7 @@ struct Watched<C> {
 }
 
 #[async_trait]
-impl<C: Debug + Send + Sync + 'static> CredentialProvider for Watched<C> {
+impl<C: Credential> CredentialProvider for Watched<C> {
     type Credential = C;
 
     async fn get_credential(&self) -> object_store::Result<Arc<C>> {
@@ -86,6 +120,7 @@ impl<C: Debug + Send + Sync + 'static> CredentialProvider for Watched<C> {
         let (outlook, cause) = loop {
             let cause = match self.provider.get_credential().await {
                 Ok(credential) => {
+                    credential.secrets().into_iter().for_each(note_secret);
                     self.source.has_issued.store(true, Ordering::Relaxed);
                     *self.denied_since.lock() = None;
                     return Ok(credential);

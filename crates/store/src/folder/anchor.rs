@@ -140,7 +140,8 @@ impl Anchored {
             if matches!(*self.anchor, Anchor::Disk) { opened } else { opened.exact().map_err(outage)? };
         let link = join(&opened.link(), &name);
         self.anchor.find_in(link.as_ref()).map_err(outage)?;
-        let is_closed_to_others = matches!(*self.anchor, Anchor::Marks { .. });
+        let is_closed_to_others = matches!(*self.anchor, Anchor::Marks { .. })
+            || super::symlinks::is_of_a_client(Path::new(&*self.url));
         Ok(OpenRoot { folder: Folder::existing(link, is_closed_to_others), _opened: opened })
     }
 

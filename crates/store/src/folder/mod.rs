@@ -8,6 +8,7 @@ mod directories;
 mod errors;
 mod label;
 mod listing;
+pub(crate) mod lists;
 pub(crate) mod output;
 mod owner;
 mod removal;

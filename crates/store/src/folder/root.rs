@@ -11,13 +11,14 @@ pub(super) struct Root {
     pub(super) may_be_made: bool,
     /// Whether the directories above it are known to be durable.
     pub(super) is_synced: AtomicBool,
-    /// Set for a cluster's store, which is not trusted if all users can write to it.
+    /// Set for a cluster's store and its clients' folders, which are not trusted if all users can write to them.
     pub(super) is_closed_to_others: bool,
 }
 
 impl Root {
     pub(super) fn new(path: PathBuf) -> Arc<Root> {
-        Arc::new(Root { path, may_be_made: true, is_synced: false.into(), is_closed_to_others: false })
+        let is_closed_to_others = super::symlinks::is_of_a_client(&path);
+        Arc::new(Root { path, may_be_made: true, is_synced: false.into(), is_closed_to_others })
     }
 
     /// Returns the mode for a new file or directory, before the umask.

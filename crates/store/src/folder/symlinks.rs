@@ -19,7 +19,7 @@ use rustix::io::Errno;
 use rustix::process::geteuid;
 
 use super::errors::read_error;
-use super::rights::is_closed_to;
+use super::rights::User;
 use crate::{Error, Result};
 
 /// The kernel follows no more.
@@ -32,12 +32,18 @@ struct Link {
     /// The real path of the folder that holds it.
     folder: PathBuf,
     name: OsString,
-    owner: u32,
+    owner: User,
 }
 
 /// Lets this process follow anybody's links on the way to this folder. Links in it are still checked.
 pub(crate) fn trust_the_way_to(folder: &str) {
     TRUSTED_FOLDERS.lock().insert(folder.into());
+}
+
+/// Whether a path leads through `clients/` in a cluster's store that this process has opened.
+pub(super) fn is_of_a_client(path: &Path) -> bool {
+    let mut stores = path.ancestors().filter(|it| it.ends_with("clients")).filter_map(Path::parent);
+    stores.any(|it| TRUSTED_FOLDERS.lock().contains(it))
 }
 
 /// Opens a file for reading. Its path must be absolute.
@@ -97,14 +103,14 @@ fn walk(path: &Path) -> io::Result<(File, Vec<Link>)> {
             followed += 1;
             ahead.extend(names_in(OsString::from_vec(readlinkat(&next, "", Vec::new())?.into()).as_ref()));
             if ![0, geteuid().as_raw()].contains(&metadata.uid()) {
-                links.push(Link { folder: real_path(&reached), name, owner: metadata.uid() });
+                links.push(Link { folder: real_path(&reached), name, owner: User::new(metadata.uid()) });
             }
         }
     }
     Ok((reached, links))
 }
 
-fn open_with(path: &Path, flags: OFlags) -> io::Result<File> {
+pub(super) fn open_with(path: &Path, flags: OFlags) -> io::Result<File> {
     File::options().read(true).custom_flags(flags.bits() as i32).open(path)
 }
 
@@ -112,7 +118,7 @@ fn own_link(file: &File) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
-fn real_path(file: &File) -> PathBuf {
+pub(super) fn real_path(file: &File) -> PathBuf {
     fs::read_link(own_link(file)).unwrap_or_default()
 }
 
@@ -120,14 +126,14 @@ impl Link {
     fn check(&self, target: &File) -> Result<()> {
         let (path, place) = (self.folder.join(&self.name), real_path(target));
         let metadata = target.metadata().map_err(|error| read_error(&path, error))?;
-        if !is_closed_to(self.owner, &self.folder, &place, &metadata) {
+        if !self.owner.is_kept_from(&self.folder, &place, &metadata) {
             return Ok(());
         }
         Err(Error::refused(format!(
             "the link {} belongs to another user ({}), who may not read {}; if you mean that file, give its real path, or \
              make the link again yourself",
             path.display(),
-            self.owner,
+            self.owner.id,
             place.display()
         )))
     }

@@ -73,7 +73,7 @@ fn is_trusted_owner(user: u32, group: u32, mode: u32, directory: &Path) -> bool 
     [0, geteuid().as_raw()].contains(&user) || is_shared() || is_us_on_this_mount()
 }
 
-fn can_be_reached_by_all(path: &Path) -> bool {
+pub(super) fn can_be_reached_by_all(path: &Path) -> bool {
     let path = fs::canonicalize(path).unwrap_or_else(|_| path.into());
     let is_closed = |outer: &Path| fs::metadata(outer).is_ok_and(|it| it.mode() & 0o001 == 0);
     !path.ancestors().skip(1).any(is_closed)

@@ -11,8 +11,7 @@ use crate::fixtures::assert_fails;
 use crate::replies::{always, azure, open, s3, serve};
 
 /// They have expired already, so each request asks for new ones.
-const ISSUED: &str =
-    r#"{"AccessKeyId": "id", "SecretAccessKey": "key", "Token": "t", "Expiration": "2001-01-01T00:00:00Z"}"#;
+const ISSUED: &str = r#"{"AccessKeyId": "id", "SecretAccessKey": "key", "Token": "a-temporary-token-of-a-role", "Expiration": "2001-01-01T00:00:00Z"}"#;
 
 /// An empty bucket whose credentials come from a service that first gives the `failures`.
 struct Issued {
@@ -23,6 +22,10 @@ struct Issued {
 
 impl Issued {
     fn new() -> Issued {
+        Issued::at(&always("404 Not Found", "NoSuchKey"))
+    }
+
+    fn at(endpoint: &str) -> Issued {
         let (failures, token) = (Arc::new(Mutex::new(Vec::new())), NamedTempFile::new().unwrap());
         let left = failures.clone();
         let service = serve(move |_| {
@@ -30,7 +33,7 @@ impl Issued {
             (head.to_owned(), body.to_owned())
         });
         let settings = [
-            ("AWS_ENDPOINT_URL", &*always("404 Not Found", "NoSuchKey")),
+            ("AWS_ENDPOINT_URL", endpoint),
             ("AWS_CONTAINER_CREDENTIALS_FULL_URI", &service),
             ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token.path().to_str().unwrap()),
             ("AWS_METADATA_ENDPOINT", &service),
@@ -83,6 +86,16 @@ fn a_denial_of_credentials_is_believed_only_from_a_service_that_has_never_issued
     assert_fails!(issued.get_after(0, "", ""), NotFound);
     assert_fails!(issued.get_after(100, "403 Forbidden", ""), Unavailable, "no credentials have been issued");
     assert_fails!(issued.get_after(0, "", ""), NotFound);
+}
+
+#[test]
+fn a_complaint_that_quotes_the_request_does_not_show_an_issued_token() {
+    let quoting = serve(|request| ("403 Forbidden".to_owned(), format!("<Error>{request}</Error>")));
+    let complaint = Issued::at(&quoting).store.get("a").unwrap_err().to_string();
+    assert!(
+        complaint.contains("x-amz-security-token: ***") && !complaint.contains("of-a-role"),
+        "{complaint}"
+    );
 }
 
 /// Opening sends nothing.

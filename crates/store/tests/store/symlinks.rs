@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, lchown, symlink};
 use std::path::PathBuf;
 
-use lockstep_store::{Result, Store};
+use lockstep_store::{Result, Store, check_list};
 
 use crate::fixtures::assert_fails;
 
@@ -118,4 +118,30 @@ fn anybodys_link_may_lead_to_a_clusters_store_but_not_out_of_it() {
     assert_eq!(store.get("public").unwrap(), "1 2\n");
     assert_fails!(store.get("link"), Refused, "another user");
     assert_fails!(disk.count_read("data/home"), Refused, "another user");
+}
+
+#[test]
+fn a_list_names_only_what_its_author_may_read() {
+    let Some(disk) = Disk::new() else { return };
+    let list = disk.path("clients/list");
+    fs::create_dir(disk.path("clients")).and_then(|()| fs::write(&list, "names")).unwrap();
+    let check =
+        |name| check_list(&list, b"names", &[disk.path(name).display().to_string(), "s3://a/b".into()]);
+    let give = |owner, mode| {
+        lchown(&list, Some(owner), None).and(fs::set_permissions(&list, Permissions::from_mode(mode)))
+    };
+    disk.link("own", "home/private", 0);
+    give(NOBODY, 0o644).unwrap();
+    for name in ["home/private", "home/of-group", "closed/public", "own"] {
+        assert_fails!(check(name), Refused, "belongs to another user");
+    }
+    ["open/public", "theirs/private", "absent"].into_iter().try_for_each(check).unwrap();
+    assert_fails!(check_list(&list, b"other", &[]), Changed);
+
+    give(0, 0o664).unwrap();
+    check("home/private").unwrap();
+
+    give(NOBODY, 0o644).unwrap();
+    lockstep_store::cluster::open(disk.0.path().to_str().unwrap()).unwrap();
+    check("home/private").unwrap();
 }

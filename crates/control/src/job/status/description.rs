@@ -13,10 +13,10 @@ const SECRET_NAMES: [&str; 8] =
 
 /// Fills in the program, the input, the output and the options, with credentials masked.
 pub fn describe(spec: &JobSpec, mut status: JobStatus) -> JobStatus {
-    // These may name a file by a URL from the spec.
+    // These may name a file by a URL from the spec, or by a name that a stranger has chosen.
     let files = status.reading.columns.iter_mut().map(|column| &mut column.file);
     for text in files.chain(&mut status.reading.warnings).chain(&mut status.reason) {
-        *text = mask_credentials(text);
+        *text = lockstep_protocol::printable(&mask_credentials(text));
     }
     JobStatus {
         program: spec.program.name.clone(),

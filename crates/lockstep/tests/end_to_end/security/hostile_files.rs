@@ -1,5 +1,8 @@
 //! A file that was made to do harm fails its own job, and no process of the cluster notices more than that.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
 use lockstep_protocol::JobState;
 use lockstep_testkit::nested_parquet;
 use rustix::process::kill_process;
@@ -98,4 +101,44 @@ pq.write_table(pa.table({'src': zeros, 'dst': zeros}), 'edges/b.parquet', compre
         assert!(status.workers.iter().all(|it| it.peak_memory_bytes <= LIMIT_MIB << 20), "{status:?}");
     }
     cluster.check("wcc --input edges/a.csv", "");
+}
+
+#[test]
+fn no_command_passes_on_an_escape_sequence_from_a_files_name() {
+    let site = Site::new();
+    let cluster = Cluster::start(&site, 1);
+    site.write("in/a.tsv", "1\t2\n");
+    site.write("in/b\x1b]0;title\x07\u{9b}2J.tsv", "1\t2\n3\t4\n5\tfive\n");
+    let job = cluster.submit("wcc --input in --output out");
+    let lines = [format!("wait {job}"), format!("status {job}"), format!("status {job} --json")];
+    let mut outcomes = Vec::from(lines.map(|line| cluster.lockstep(&line)));
+    outcomes.push(site.lockstep("verify wcc --input in/b* --output out"));
+    for shown in outcomes.into_iter().map(|it| it.stdout + &it.stderr) {
+        assert!(shown.contains("u001b]0;title") && !shown.contains(['\x1b', '\x07', '\u{9b}']), "{shown:?}");
+    }
+}
+
+#[test]
+fn a_list_that_every_user_can_change_names_only_files_that_all_can_read() {
+    let (site, folder) = (Site::new(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let set_mode =
+        |name, mode| fs::set_permissions(folder.path().join(name), Permissions::from_mode(mode)).unwrap();
+    fs::write(folder.path().join("list"), "edges.tsv\n")
+        .and(fs::write(folder.path().join("edges.tsv"), "1\t2\n"))
+        .unwrap();
+    let run = |output| {
+        site.lockstep(&format!(
+            "run wcc --input list:{}/list --output {output} --workers 1",
+            folder.path().display()
+        ))
+    };
+    [("", 0o755), ("list", 0o666), ("edges.tsv", 0o600)]
+        .into_iter()
+        .for_each(|(name, mode)| set_mode(name, mode));
+    run("refused").exited_with(1, &["can be changed by every user", "edges.tsv"]);
+    set_mode("edges.tsv", 0o644);
+    run("public").succeeded();
+    set_mode("edges.tsv", 0o600);
+    set_mode("", 0o700);
+    run("out-of-reach").succeeded();
 }

@@ -1,11 +1,14 @@
 //! Where the secret is, where it is not, and what happens when it changes.
 
 use std::fs;
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::Duration;
 
-use lockstep_protocol::{JobState, Tls};
-use lockstep_security::{Identity, Secret};
+use lockstep_checkpoint::{FileReply, FileRequest};
+use lockstep_protocol::{JobState, Tls, channel};
+use lockstep_security::{Handshake, Identity, Secret};
 use lockstep_testkit::Proxy;
 
 use crate::support::{Cluster, ENDLESS, Process, Signal, Site, eventually, graphs, private_address};
@@ -192,4 +195,39 @@ fn a_connection_that_closes_after_the_secret_was_replaced_costs_no_rollback() {
     fronts.iter().for_each(Proxy::cut);
     let after = cluster.await_status(&job, |it| it.attempt > before.attempt || replacements() > earlier);
     assert_eq!(after.attempt, before.attempt);
+}
+
+#[test]
+fn a_new_secret_ends_the_connections_of_the_old_and_costs_no_rollback() {
+    const TIMEOUT: Duration = Duration::from_secs(60);
+    let (site, address) = (site(), private_address());
+    let mut cluster = Cluster::new(&site, "store");
+    cluster.add_coordinator("--failure-timeout 20s");
+    cluster.add_worker("w0", &format!("--threads 1 --listen {address}"));
+    cluster.add_worker("w1", "--threads 1");
+    cluster.await_workers(2);
+    let job = cluster.submit(&format!("{ENDLESS} --input edges.tsv --output out --workers 2 --repeatable"));
+    let before = cluster.await_status(&job, |status| status.superstep > 0);
+    let old = Identity::of(&Secret::read(&site.store("store")).unwrap(), Tls::Auto);
+    let handshake = Handshake::as_client(&old, TcpStream::connect(address).unwrap()).unwrap();
+    let stream = handshake.complete(TIMEOUT).unwrap().ask_for_files("former", TIMEOUT).unwrap();
+    let ask = || {
+        channel::send(&stream, &FileRequest::WantRoom).and_then(|()| channel::receive::<FileReply>(&stream))
+    };
+    ask().unwrap();
+    let replacements =
+        |cluster: &Cluster| cluster.workers["w0"].log().matches("replaced the connection").count();
+    let earlier = replacements(&cluster);
+
+    cluster.coordinators.clear();
+    fs::remove_file(site.path("store/secret")).unwrap();
+    cluster.add_coordinator("--failure-timeout 20s");
+    cluster.workers["w0"].await_log("the store has a new secret");
+    assert!(ask().is_err());
+    let relinked =
+        cluster.await_status(&job, |it| it.attempt > before.attempt || replacements(&cluster) > earlier);
+    assert_eq!(
+        cluster.await_status(&job, |it| it.superstep > relinked.superstep + 1).attempt,
+        before.attempt
+    );
 }
