@@ -129,6 +129,16 @@ pub(crate) fn name() -> String {
     fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().to_owned()
 }
 
+/// Has the allocator give every large buffer back to the system when it is freed. By default it stops doing so after the first, and
+/// then keeps as much as the process has ever needed at once, as for reading a stretch of the log.
+pub(crate) fn return_large_buffers() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this only sets the allocator's policy, under its own locks.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

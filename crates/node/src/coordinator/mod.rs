@@ -61,6 +61,7 @@ pub struct CoordinatorOptions {
 /// Runs a coordinator, as leader or standby, until SIGTERM or for as long as its store is usable.
 pub fn serve_coordinator(options: CoordinatorOptions) -> Result<(), Error> {
     let notice = Notice::listen()?;
+    host::return_large_buffers();
     let store = Store::open(&options.store_url)?;
     lockstep_store::own_files::set_store(store.url());
     admin::check_usable(&store)?;
