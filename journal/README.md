@@ -157,6 +157,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [migrations](migrations.md): An old store is converted by appending one object to its log, and real builds of each release wrote the fixtures.
 - [format-5](format-5.md): The next format of the log only adds.
 - [ledger-snapshot](ledger-snapshot.md): A coordinator skips the entries of expired jobs, and finds such a job again by an index.
+- [a-small-coordinator](a-small-coordinator.md): The remarks of ended jobs stay in the log, and an old open job keeps no other in memory.
 - [log-integrity](log-integrity.md): The log is a versioned hash chain in CBOR, which coordinators scrub and which clients read when nobody answers.
 - [places](places.md): Lockstep's own files are named by their paths in the store, and no path that a user gave is translated.
 - [pinned-input](pinned-input.md): The submitter lists the input once, and one check without memory refuses a path whose listed disk is missing.
