@@ -32,9 +32,8 @@ mod world;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-
-use rayon::prelude::*;
 
 pub use crate::coverage::{Coverage, Seen};
 pub use crate::facts::{Load, Measure};
@@ -130,9 +129,18 @@ pub fn run(seed: u64, scale: Scale, tracer: Option<Tracer>) -> Summary {
     }
 }
 
-/// Uses every thread of the current rayon pool.
+/// Each thread of the current rayon pool takes seeds in turn. A parallel iterator would let a thread that
+/// waits take on another caller's seeds, on the same stack and to any depth.
 pub fn run_all(seeds: Range<u64>, scale: Scale) -> Summary {
-    seeds.into_par_iter().map(|seed| run(seed, scale, None)).reduce(Summary::default, Summary::merge)
+    let next = AtomicU64::new(seeds.start);
+    let of_threads = rayon::broadcast(|_| {
+        let taken = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        let runs = taken.take_while(|seed| seeds.contains(seed)).map(|seed| run(seed, scale, None));
+        runs.fold(Summary::default(), Summary::merge)
+    });
+    let mut all = of_threads.into_iter().fold(Summary::default(), Summary::merge);
+    all.failures.sort_by_key(|failure| failure.seed);
+    all
 }
 
 /// One run, from the first process to the last check.
