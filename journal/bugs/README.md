@@ -6,6 +6,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
+- [Objects that hold each other in sets are refused](objects-that-hold-each-other-in-sets-are-refused.md)
 - [An infinite float beside a string in an aggregator stays text](infinity-beside-a-string-stays-text.md)
 - [Reading a package's object failed the job](reading-a-packages-object-failed-the-job.md)
 - [A job that lacks only scratch space is refused late in its load](a-lack-of-scratch-space-is-noticed-late.md)
@@ -139,6 +140,11 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Wrong answers
 
+- [A sum passed over a class's own `+`](a-sum-passed-over-a-classs-own-plus.md)
+- [A subclass of a built-in type was constructed again](a-subclass-of-a-built-in-type-was-constructed-again.md)
+- [The advice for seeds with weights dropped the weights](the-advice-for-seeds-drops-their-weights.md)
+- [A weight that is no number passed `--min-weight` beside `--without`](a-weight-that-is-no-number-passes-the-least-weight.md)
+- [One part of a list of titles was cut at its spaces](a-part-of-a-list-is-cut-at-its-spaces.md)
 - [Instances were loaded before their class was whole](instances-were-loaded-before-their-class-was-whole.md)
 - [An enum with its own constructor had other members on workers](an-enum-with-its-own-constructor-had-other-members-on-workers.md)
 - [A sum of tuples of any length added their ids](a-sum-of-tuples-of-any-length-added-their-ids.md)
@@ -367,6 +373,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Starting over
 
+- [One lost worker made all survivors renumber the whole graph again](one-loss-renumbers-the-whole-graph-again.md)
 - [`cdlp --distinct` cut other partitions after a loss, and started over](distinct-cuts-other-partitions-and-starts-over.md)
 - [A crash that is its machine's fault fails a job in its first minute](a-machines-crash-fails-a-young-job.md)
 - [A job does not wait for leavers that return moments apart](late-leaver-is-not-awaited.md)
@@ -711,6 +718,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [`to_spark` opened a part as if to read its rows](to-spark-opens-a-part-as-for-its-rows.md)
 - [A restored job that had finished failed beside its marker](restored-job-that-had-finished-fails.md)
 - [A relayed job waited for ever for links that it did not need](relayed-job-waits-for-links-that-it-does-not-need.md)
 - [Four ordinary uses of objects failed an interpreted job](ordinary-objects-failed-an-interpreted-job.md)

@@ -19,7 +19,7 @@ import sys
 import threading
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, MemberDescriptorType, ModuleType
 from typing import Any
 
 import cloudpickle
@@ -29,6 +29,7 @@ from .caches import fill_cached, new_cached
 from .datatypes import MARSHAL_VERSION
 from .libraries import is_a
 from .modules import fill_module, is_installed, new_module, variables_of
+from .subclasses import reduction_of
 from .surroundings import CACHED_FUNCTION, attributes_of, has_identity, parts_of
 
 DISPATCHER = functools.singledispatch(len).__code__  # type: ignore[attr-defined]
@@ -143,7 +144,7 @@ class RepeatablePickler(cloudpickle.Pickler):
             return getattr, (dataclasses, "MISSING")
         reduced = super().reducer_override(found)
         if reduced is NotImplemented:
-            return reduced
+            return reduction_of(found)
         if isinstance(found, FunctionType):
             make_plain(reduced[1][1])
         elif "skeleton" in reduced[0].__name__:
@@ -160,6 +161,9 @@ class RepeatablePickler(cloudpickle.Pickler):
         arguments[-2] = self._classes.setdefault(kind, f"class {len(self._classes)}")
         # `pickle` leaves this in a class, once it has met an instance.
         attributes.pop("__slotnames__", None)
+        # cloudpickle leaves out the descriptors of slots, but for those with private names.
+        for name in [name for name, it in attributes.items() if isinstance(it, MemberDescriptorType)]:
+            del attributes[name]
         hooks = ["__init_subclass__"] + ["__new__", "__init__", "__prepare__", "__setattr__"] * issubclass(
             kind, type
         )

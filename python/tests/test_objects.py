@@ -4,7 +4,7 @@ import enum
 import functools
 import math
 import random
-from collections import namedtuple
+from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
 from dataclasses import InitVar, dataclass, field
 from typing import NamedTuple
 
@@ -416,3 +416,119 @@ def test_a_compiled_list_of_floats_rounds_no_integer(cluster):
     assert cluster.run(with_id, [(1, 2**60)], compile="always").to_dict()[2**60][1] == 2**60
     with pytest.raises(JobError, match="would round this integer"):
         cluster.run(with_id, [(1, 2**60 + 1)], compile="always")
+
+
+CONTENTS = {
+    float: 1.5,
+    int: 7,
+    str: "seven",
+    bytes: b"seven",
+    tuple: (1, 2),
+    frozenset: {1, 2},
+    list: [1, 2],
+    set: {1, 2},
+    deque: [1, 2],
+    dict: {"a": 1},
+    Counter: {"a": -1},
+    OrderedDict: {"b": 1, "a": 2},
+}
+
+
+@pytest.mark.parametrize("base", CONTENTS)
+def test_a_subclass_of_a_built_in_type_is_not_constructed_again(base, cluster):
+    content, is_fixed = CONTENTS[base], base.__hash__ is not None
+
+    class Owned(base):
+        def __new__(cls, owner):
+            return super().__new__(cls, *[content] * is_fixed)
+
+        def __init__(self, owner):
+            super().__init__(*[content] * (not is_fixed))
+            self.owner = owner + 1
+
+    outside = Owned(10)
+
+    @program
+    def pass_on(v: Vertex[int, Owned], messages):
+        if v.superstep == 0:
+            v.send_to_neighbours(Owned(v.id))
+        for message in messages:
+            assert type(message) is Owned and message == outside == base(content)
+            v.value = message.owner + outside.owner
+        v.vote_to_halt()
+
+    assert cluster.run(pass_on, CHAIN).to_dict() == {1: 0, 2: 13, 3: 14}
+
+
+def test_a_dictionarys_factory_and_attributes_and_a_private_slot_are_kept(cluster):
+    class Tally(defaultdict):
+        def __init__(self):
+            super().__init__(int)
+
+    class Fields(dict):
+        def __init__(self):
+            self.__dict__ = self
+
+    class Hidden:
+        __slots__ = ("__number",)
+
+        def __init__(self, number):
+            self.__number = number
+
+        def number(self):
+            return self.__number
+
+    @program
+    def count(v: Vertex[int, tuple[Tally, Fields, Hidden]], messages):
+        if v.superstep == 0:
+            v.send_to_neighbours((Tally(), Fields(), Hidden(v.id)))
+        for tally, fields, hidden in messages:
+            fields.new = tally["new"] + hidden.number()
+            v.value = fields["new"]
+        v.vote_to_halt()
+
+    assert cluster.run(count, CHAIN).to_dict() == {1: 0, 2: 1, 3: 2}
+
+
+def test_a_sum_uses_the_plus_of_a_named_tuple(cluster):
+    class Range(NamedTuple):
+        low: float
+        high: float
+
+        def __add__(self, other):
+            return Range(min(self.low, other.low), max(self.high, other.high))
+
+    whole = Sum(Range)
+
+    @program(combiner=sum)
+    def span(v: Vertex[float, Range], messages):
+        if v.superstep == 0:
+            v.send(3, Range(v.id, v.id))
+            v.aggregate(whole, Range(v.id, v.id))
+        for message in messages:
+            assert message == v.aggregated(whole)
+            v.value = message.high - message.low
+        v.vote_to_halt()
+
+    assert cluster.run(span, CHAIN).to_dict()[3] == 2
+    with pytest.raises(CompileError, match="has its own `\\+`"):
+        cluster.run(span, CHAIN, compile="always")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/objects-that-hold-each-other-in-sets-are-refused.md")
+def test_objects_with_their_own_hash_may_hold_each_other_in_sets(cluster):
+    @dataclass(unsafe_hash=True)
+    class Town:
+        name: str
+        near: set = field(default_factory=set, compare=False)
+
+    one, other = Town("one"), Town("other")
+    one.near.add(other)
+    other.near.add(one)
+
+    @program
+    def are_near(v: Vertex[bool, int], messages):
+        v.value = one in other.near and other in one.near
+        v.vote_to_halt()
+
+    assert all(cluster.run(are_near, CHAIN).to_dict().values())
