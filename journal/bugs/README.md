@@ -6,6 +6,40 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
+- [One lost worker made all survivors renumber the whole graph again](one-loss-renumbers-the-whole-graph-again.md)
+- [An urgent job pauses four jobs where one would do](urgent-job-pauses-four-jobs-for-one.md)
+- [Two outputs on a full disk block each other](two-outputs-on-a-full-disk-block-each-other.md)
+- [A throttled submitter fails a job on string ids](throttled-submitter-fails-a-job-on-string-ids.md)
+- [A small spare rolls a job of routes back again and again](small-spare-rolls-a-job-of-routes-back-again-and-again.md)
+- [Slow writes beside an output are given up for ever](slow-writes-beside-an-output-are-given-up-for-ever.md)
+- [A slow scratch disk breaks sound workers in a job of pairs](slow-scratch-disk-breaks-sound-workers-in-a-job-of-pairs.md)
+- [A search from each source is never replayed](searches-from-each-source-are-never-replayed.md)
+- [Routes that copied their graph pause on smaller replacements](routes-that-copied-their-graph-pause-on-smaller-replacements.md)
+- [A job on string ids cannot be repeated once its input is gone](repeated-job-on-string-ids-needs-its-input.md)
+- [The region in the body of a rejection is not followed](region-in-the-body-of-a-rejection-is-not-followed.md)
+- [A refused checkpoint is reported as memory](refused-checkpoint-is-reported-as-memory.md)
+- [A `prepare` with little scratch space fails after a loss](prepare-with-little-scratch-fails-after-a-loss.md)
+- [Survivors do not keep their plans with one worker on each machine](plans-are-not-kept-with-one-worker-a-machine.md)
+- [An open job on a prepared graph of binary ids cannot be repeated](open-job-on-binary-ids-cannot-be-repeated.md)
+- [One small worker fails a job of pairs that the others can hold](one-small-worker-fails-a-job-that-the-others-can-hold.md)
+- [One lost reply from Azure fails `generate` and a call with a large table](one-lost-reply-fails-a-large-table-and-generate.md)
+- [A graph with one hub pauses at the loss of a nearly empty worker](one-hub-makes-any-loss-pause-the-job.md)
+- [Many small files are not in the budget](many-small-files-are-not-in-the-budget.md)
+- [The parts of a lost attempt fill the output's disk](lost-attempts-parts-fill-the-outputs-disk.md)
+- [Losses that come faster than a replay stop the job](losses-that-outpace-a-replay-stop-the-job.md)
+- [Long URLs of one host take a worker past its memory limit](long-urls-of-one-host-pass-the-memory-limit.md)
+- [A long chain crawls under the advised memory](long-chain-crawls-under-the-advised-memory.md)
+- [A late piece spoils an output under SSE-KMS](late-piece-spoils-an-output-under-sse-kms.md)
+- [A late beacon undoes its leader's farewell](late-beacon-undoes-a-leaders-farewell.md)
+- [An interpreted job fails on the free workers while those with Python are busy](job-fails-on-the-free-workers-while-fit-ones-are-busy.md)
+- [An interpreted program copies `neighbours` at every use](interpreted-neighbours-are-copied-at-every-use.md)
+- [An interpreted call gets all of a hub's edges at once](interpreted-call-gets-all-of-a-hubs-edges-at-once.md)
+- [An output's first part can outgrow what S3 copies](first-part-outgrows-what-s3-can-copy.md)
+- [A cut trunk evicts workers at both of its ends](cut-trunk-evicts-workers-at-both-ends.md)
+- [Contracting a large group outgrows the advice](contracting-a-large-group-outgrows-the-advice.md)
+- [The advice leaves out the table of pairs](advice-leaves-out-the-table-of-pairs.md)
+- [The advice is too low for a graph of mostly isolated vertices](advice-is-too-low-for-mostly-isolated-vertices.md)
+- [The advice for a subgraph is refused again and again](advice-for-a-subgraph-is-refused-again-and-again.md)
 - [Objects that hold each other in sets are refused](objects-that-hold-each-other-in-sets-are-refused.md)
 - [An infinite float beside a string in an aggregator stays text](infinity-beside-a-string-stays-text.md)
 - [Reading a package's object failed the job](reading-a-packages-object-failed-the-job.md)
@@ -52,6 +86,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Lost data
 
+- [`generate` wrote into a bare mount point](generate-wrote-into-a-bare-mount-point.md)
+- [A coordinator without a note serves an old copy under an unlisted disk](a-coordinator-without-a-note-serves-an-old-copy.md)
 - [One bad entry of the log stopped the cluster, or spoilt every backup](one-bad-entry-spoils-every-backup.md)
 - [A lost index freed the id of a finished job](lost-index-frees-an-id.md)
 - [A pause for an urgent job wiped the aggregators' history](a-pause-wipes-the-aggregators-history.md)
@@ -548,6 +584,11 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Security
 
+- [The clients' folder was open to all under umask 000](the-clients-folder-was-open-to-all.md)
+- [An issued token was not masked](an-issued-token-was-not-masked.md)
+- [A replaced secret left its connections open](a-replaced-secret-left-its-connections-open.md)
+- [A list of files lent its author the cluster's rights](a-list-lent-its-author-the-clusters-rights.md)
+- [A file's name could work the terminal](a-files-name-could-work-the-terminal.md)
 - [`token` printed the live token from a copy of the store](copy-of-a-store-gives-the-token.md)
 - [A link in an input lends its maker the rights of the cluster](a-link-lends-the-clusters-rights.md)
 - [A store or a temporary folder below another user's link was refused](a-store-below-another-users-link-is-refused.md)
@@ -685,6 +726,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Memory
 
+- [One old job kept all later ones in memory](one-old-job-kept-all-later-ones.md)
+- [Ended jobs kept their remarks in the coordinators' memory](ended-jobs-kept-their-remarks-in-memory.md)
 - [A batch of small calls did not fit the memory](a-batch-of-small-calls-did-not-fit.md)
 - [An interpreted vertex that was too large paused its job after a loss](an-oversized-interpreted-vertex-pauses-after-a-loss.md)
 - [A lost worker failed a job whose call had fitted](a-loss-fails-a-job-whose-call-fitted.md)
@@ -718,6 +761,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [A lost cluster leaves its claims](a-lost-cluster-leaves-its-claims.md)
 - [`to_spark` opened a part as if to read its rows](to-spark-opens-a-part-as-for-its-rows.md)
 - [A restored job that had finished failed beside its marker](restored-job-that-had-finished-fails.md)
 - [A relayed job waited for ever for links that it did not need](relayed-job-waits-for-links-that-it-does-not-need.md)
