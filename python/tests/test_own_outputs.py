@@ -50,6 +50,30 @@ def test_text_is_read_or_refused_as_parquet_is(temporary: Path, spelt: str, ids:
     assert answers[USES[1][0]] == [row.replace(",", "\t") for row in rows_of(f"routes.{text}")]
 
 
+@pytest.mark.parametrize("form", ["parquet", "tsv"])
+def test_strings_of_digits_stay_strings_in_one_output_or_two(temporary: Path, form: str) -> None:
+    Path("edges.csv").write_text("src,dst\n007,8\n7,9\n")
+    for day in "mon", "tue":
+        do(f"lockstep run wcc --input edges.csv --ids string --output {day} --output-format {form} {SMALL}")
+    for nth, inputs in enumerate(["mon", "mon --input tue"]):
+        job = f"wcc --input {inputs} --columns id,value --output {nth}"
+        do(f"lockstep run {job} --output-format tsv {SMALL}")
+        assert rows_of(str(nth)) == ["007\t007", "7\t7", "8\t007", "9\t7"]
+        do(f"lockstep verify {job}")
+
+
+def test_an_output_in_text_needs_its_columns_chosen_beside_any_other_files(temporary: Path) -> None:
+    Path("edges.tsv").write_text("5\t7\n7\t9\n")
+    for output, job in {"mon": "kcore", "tue": "kcore", "ranks": "pagerank"}.items():
+        do(f"lockstep run {job} --input edges.tsv --output {output} --output-format tsv {SMALL}")
+    for other in "tue", "ranks", "edges.tsv":
+        outcome = attempt(f"lockstep run wcc --input mon --input {other} --output no-{other} {SMALL}")
+        assert outcome.returncode == 1 and "pass --columns" in outcome.stderr, outcome.stderr
+    job = "wcc --input mon --input edges.tsv --columns 1,2 --output both --output-format tsv"
+    do(f"lockstep run {job} {SMALL}")
+    assert rows_of("both") == ["1\t1", "5\t1", "7\t1", "9\t1"]
+
+
 def test_text_with_a_line_break_in_a_cell_is_refused_with_its_cause(temporary: Path) -> None:
     lockstep.wcc([("a\nb", "c")], output="labels", workers=1)
     do(f"lockstep run wcc --input labels --columns id,value --output text --output-format tsv {SMALL}")

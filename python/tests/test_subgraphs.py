@@ -103,7 +103,9 @@ def test_a_mistake_is_refused_with_its_cause(cluster: Connection) -> None:
 
 
 @pytest.mark.parametrize("compile", ["always", "never"])
-def test_an_undirected_program_has_each_distinct_neighbour_once(cluster: Connection, compile: Any) -> None:
+def test_an_undirected_program_has_each_distinct_neighbour_once(
+    cluster: Connection, temporary: Path, compile: Any
+) -> None:
     @lockstep.program(combiner=sum, undirected=True)
     def friends(vertex: Vertex[int, int], messages: Messages[int]) -> None:
         if vertex.superstep == 0:
@@ -115,6 +117,14 @@ def test_an_undirected_program_has_each_distinct_neighbour_once(cluster: Connect
     for undirected in False, True:
         found = cluster.run(friends, edges, distinct=True, undirected=undirected, compile=compile)
         assert found.to_dict() == {1: 1, 2: 2, 3: 1, 4: 1}
+
+    Path("edges.csv").write_text("src,dst\n" + "".join(f"{one},{other}\n" for one, other in edges))
+    for layout in "pagerank", "cdlp":
+        do(f"lockstep prepare --input edges.csv --distinct --for {layout} --output {layout} --workers 1")
+    assert cluster.run(friends, "pagerank", compile=compile).to_dict() == found.to_dict()
+    with pytest.raises(JobError, match="give .*distinct.* to this job too"):
+        cluster.run(friends, "cdlp", compile=compile)
+    assert cluster.run(friends, "cdlp", distinct=True, compile=compile).to_dict() == found.to_dict()
 
 
 @pytest.mark.parametrize("name", [int, "page {}".format, lambda it: it * 0x9E3779B97F])

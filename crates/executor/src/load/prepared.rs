@@ -78,6 +78,13 @@ impl Loader {
             assignment.retry(Need::Essential, || read_listing(assignment, &self.store, &self.job))?;
         if has_undirected_program(&self.job, self.layout.both_ways) {
             listing.check_fit_for_undirected_program().map_err(failure::of_input)?;
+            if listing.was_prepared_distinct() {
+                return Err(failure::of_input(lockstep_formats::Error::BadInput(format!(
+                    "{} was prepared with --distinct but is directed, so its partitions would give this program a neighbour \
+                     twice; give --distinct to this job too, or --undirected to `lockstep prepare`",
+                    self.job.spec.input.edges
+                ))));
+            }
         }
         if self.spools.keep_weights() {
             listing.check_fit_for_weights().map_err(failure::of_input)?;

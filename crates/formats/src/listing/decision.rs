@@ -10,7 +10,7 @@ use lockstep_protocol::{Holds, Ids, InputSpec};
 use lockstep_store::Object;
 use rayon::prelude::*;
 
-use super::checks::parts::{matching_receipt, write_of};
+use super::checks::parts::{Receipt, receipts_of_text, write_of};
 use super::find::{FileSet, at_once};
 use super::several::{self, LIST_SCHEME};
 use crate::error::if_readable;
@@ -54,8 +54,7 @@ pub fn declared_ids(input: &InputSpec) -> Result<Ids> {
         return Ok(prepared::Folder::of(set)?.provenance.ids.unwrap_or_default());
     }
     if first_text_part(&set).is_some() {
-        let columns = matching_receipt(&set)?.map(|it| it.text_columns).unwrap_or_default();
-        let has_strings = columns.first().is_some_and(|id| id.1 == Holds::Strings);
+        let has_strings = kinds_of_ids(&receipts_of_text(&set)?).any(|it| it == Holds::Strings);
         return Ok(if has_strings { Ids::String } else { Ids::Number });
     }
     let (stores, request) = (set.open()?, Request::new(Table::Edges, input, Weights::Ignored, None));
@@ -72,6 +71,10 @@ pub fn declared_ids(input: &InputSpec) -> Result<Ids> {
     Ok(ids)
 }
 
+fn kinds_of_ids(receipts: &[Option<Receipt>]) -> impl Iterator<Item = Holds> {
+    receipts.iter().flatten().filter_map(|it| Some(it.text_columns.first()?.1))
+}
+
 fn first_text_part(set: &FileSet) -> Option<&Object> {
     set.files.iter().find(|file| {
         file.bytes > 0
@@ -85,14 +88,40 @@ fn first_text_part(set: &FileSet) -> Option<&Object> {
 pub(super) fn schema_of_output(set: &FileSet, request: &Request) -> Result<Option<Schema>> {
     let Some(part) = first_text_part(set) else { return Ok(None) };
     let file = InputFile { is_glance: true, ..set.open()?.file(part) };
-    if let Some(receipt) = matching_receipt(set)? {
-        let delimiter = if file.url.ends_with(".csv") { b',' } else { b'\t' };
-        let request = Request {
-            written: Some(Written { delimiter, columns: receipt.text_columns }),
-            ..request.clone()
-        };
-        read_top(&file, Opened::for_request(&request, &file, false)?, &request)?;
-        return Ok(request.schema.into_inner());
+    let receipts = receipts_of_text(set)?;
+    // As with Parquet's types, this refusal makes a client that was given no kind of ids ask for the declared one.
+    if request.table == Table::Edges
+        && request.are_ids_inferred
+        && request.ids == Ids::Number
+        && kinds_of_ids(&receipts).any(|it| it != Holds::Integers)
+    {
+        return Err(Error::BadInput(format!(
+            "{} was written by a job whose ids were no numbers; pass that job's --ids, or --ids number to read them as numbers",
+            set.url
+        )));
+    }
+    if let Some(Receipt { text_columns, .. }) = receipts.iter().flatten().next() {
+        let is_csv = |object: &Object| object.path.ends_with(".csv");
+        if receipts.iter().all(|it| it.as_ref().is_some_and(|it| it.text_columns == *text_columns))
+            && set.files.iter().all(|it| is_csv(it) == is_csv(part))
+        {
+            let delimiter = if is_csv(part) { b',' } else { b'\t' };
+            let request = Request {
+                written: Some(Written { delimiter, columns: text_columns.clone() }),
+                ..request.clone()
+            };
+            read_top(&file, Opened::for_request(&request, &file, false)?, &request)?;
+            return Ok(request.schema.into_inner());
+        }
+        // The first column of any output holds its ids.
+        if request.table != Table::Vertices && request.names.is_empty() {
+            return Err(Error::BadInput(format!(
+                "{} has a job's output, whose rows are an id and its values, beside files with other columns or another \
+                 format; pass {} with positions from 1",
+                set.url,
+                request.table.option()
+            )));
+        }
     }
     if request.table != Table::Edges && request.ids.are_strings() && request.names.is_empty() {
         return Err(Error::BadInput(format!(

@@ -59,11 +59,18 @@ impl Look {
         look.warnings.extend(listing.tables.values().filter_map(warnings::about_empty_table));
         look.check_paths(listing, input)?;
         if input.min_weight.is_some() && look.lacks_weights(listing, input)? {
-            let remedy = if input.columns.len() == 2 { "add their column to --columns, or " } else { "" };
-            return Err(Error::BadInput(format!(
-                "no weights are read from {}; {remedy}leave out --min-weight",
-                input.edges
-            )));
+            let (edges, is_unnamed) =
+                (&input.edges, look.edges.as_ref().is_some_and(|it| it.names.is_empty()));
+            return Err(Error::BadInput(match input.columns.len() {
+                2 => format!(
+                    "no weights are read from {edges}; add their column to --columns, or leave out --min-weight"
+                ),
+                _ if is_unnamed => format!(
+                    "the first rows of {edges} have no weights; if later rows do, give the first row its weight of 1, and \
+                     otherwise leave out --min-weight"
+                ),
+                _ => format!("no weights are read from {edges}; leave out --min-weight"),
+            }));
         }
         Ok(look)
     }

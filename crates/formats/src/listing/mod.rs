@@ -115,6 +115,11 @@ impl Listing {
         input.distinct || self.prepared_files().is_some_and(doubles_loops)
     }
 
+    /// Whether the graph was prepared with `--distinct`. A program that makes its edges lead both ways must merge them again.
+    pub fn was_prepared_distinct(&self) -> bool {
+        self.prepared_files().is_some_and(|it| it.provenance.is_distinct)
+    }
+
     /// Adding or removing strings changes the numbers of the others. If the job may do either, a prepared graph of strings is
     /// read as any list of strings is, and this gives `None`.
     pub fn prepared_folder(&self) -> Option<&prepared::Folder> {

@@ -165,6 +165,17 @@ fn a_least_weight_is_refused_where_no_weight_is_read() {
 }
 
 #[test]
+fn weights_that_begin_late_are_told_how_to_be_read() {
+    let folder = Folder::new();
+    let kept = |first: &str| {
+        let input = folder.write("late.txt", first.to_owned() + &"1 2\n".repeat(20_000) + "2 3 0.1\n");
+        read(&InputSpec { min_weight: Some(0.5), ..input }, Weights::Ignored, 1).map(|it| it.edges.len())
+    };
+    assert_bad_input(kept("5 7\n"), &["the first rows", "give the first row its weight of 1"]);
+    assert_eq!(kept("5 7 1\n"), Ok(20_001));
+}
+
+#[test]
 fn a_numbered_column_that_is_only_in_the_path_or_the_metadata_is_refused() {
     let folder = Folder::new();
     folder.python("import pandas as pd\npd.DataFrame({1: [16], 2: [3]}, pd.RangeIndex(15, 16, name=0)).to_parquet('indexed.parquet')");

@@ -86,7 +86,8 @@ impl Input {
             splits: listing.splits(job.partitions as usize),
             both_ways,
             is_reversed: job.spec.input.reverse,
-            is_distinct: listing.is_distinct(&job.spec.input),
+            is_distinct: listing.is_distinct(&job.spec.input)
+                || has_undirected_program(job, both_ways) && listing.was_prepared_distinct(),
             sieve: job.spec.input.removes_vertices().then(Sieve::default),
             first_reads: Mutex::default(),
             has_string_ids: job.spec.input.ids.are_strings() && listing.prepared_folder().is_none(),

@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 use lockstep_protocol::TextColumn;
 use lockstep_store::Object;
 use lockstep_store::outputs::{SUCCESS, digest_of_files};
+use rayon::prelude::*;
 use regex::Regex;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -15,7 +16,7 @@ use serde::de::IgnoredAny;
 use super::paths::find;
 use crate::error::if_readable;
 use crate::file::InputFile;
-use crate::listing::find::{FileSet, open};
+use crate::listing::find::{FileSet, at_once, open};
 use crate::listing::path_names::split_path;
 use crate::reader::names::is_named_as_a_part;
 use crate::reader::opened::Opened;
@@ -181,13 +182,18 @@ fn digest(set: &FileSet) -> u64 {
     digest_of_files(set.files.iter().map(|file| (file.path.as_str(), file.bytes)))
 }
 
-/// Returns a receipt if the files of the `set` are parts in one folder, and it shows that those are as a job has written them.
-pub(in crate::listing) fn matching_receipt(set: &FileSet) -> Result<Option<Receipt>> {
-    let urls = Vec::from_iter(set.with_whole_urls().map(|file| file.path));
-    let folder = split_path(&urls[0]).0;
-    if !urls.iter().map(|url| split_path(url)).all(|(own, name)| own == folder && is_own(name)) {
-        return Ok(None);
+/// Returns, for each folder that has files of the `set`, its receipt if those are text as a job has written it.
+pub(in crate::listing) fn receipts_of_text(set: &FileSet) -> Result<Vec<Option<Receipt>>> {
+    let (urls, mut are_own) = (Vec::from_iter(set.with_whole_urls().map(|file| file.path)), BTreeMap::new());
+    for (folder, name) in urls.iter().map(|url| split_path(url)) {
+        *are_own.entry(folder).or_insert(true) &= is_own(name) && !name.ends_with(".parquet");
     }
+    let look =
+        |(folder, &is_own): (&&str, &bool)| if is_own { matching_receipt(set, folder) } else { Ok(None) };
+    at_once(are_own.len(), || are_own.par_iter().map(look).collect())?
+}
+
+fn matching_receipt(set: &FileSet, folder: &str) -> Result<Option<Receipt>> {
     let Some(receipt) = receipt_in(set, folder)? else { return Ok(None) };
     let Some(mut whole) = if_readable(FileSet::find(folder))? else { return Ok(None) };
     whole.files.retain(|file| is_own(&file.path));
