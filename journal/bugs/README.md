@@ -50,6 +50,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Documented limits
 
+- [A coordinator without a note serves an old copy under an unlisted disk](a-coordinator-without-a-note-serves-an-old-copy.md)
+- [A lost cluster leaves its claims](a-lost-cluster-leaves-its-claims.md)
 - [A change in place to a value's array was lost](a-change-to-a-values-array-was-lost.md)
 - [A change to a private attribute or a cached property went unnoticed](a-change-passed-for-a-cache.md)
 - [The doctor overrates a slow link if the workers lack cores](the-doctor-overrates-a-link-on-busy-cores.md)
@@ -87,7 +89,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 ## Lost data
 
 - [`generate` wrote into a bare mount point](generate-wrote-into-a-bare-mount-point.md)
-- [A coordinator without a note serves an old copy under an unlisted disk](a-coordinator-without-a-note-serves-an-old-copy.md)
 - [One bad entry of the log stopped the cluster, or spoilt every backup](one-bad-entry-spoils-every-backup.md)
 - [A lost index freed the id of a finished job](lost-index-frees-an-id.md)
 - [A pause for an urgent job wiped the aggregators' history](a-pause-wipes-the-aggregators-history.md)
@@ -761,7 +762,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
-- [A lost cluster leaves its claims](a-lost-cluster-leaves-its-claims.md)
 - [`to_spark` opened a part as if to read its rows](to-spark-opens-a-part-as-for-its-rows.md)
 - [A restored job that had finished failed beside its marker](restored-job-that-had-finished-fails.md)
 - [A relayed job waited for ever for links that it did not need](relayed-job-waits-for-links-that-it-does-not-need.md)

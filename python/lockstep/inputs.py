@@ -489,7 +489,8 @@ def _has_row_labels(frame: Any, role: Role, columns: Columns) -> bool:
     if role.has_ends:
         return frame.index.nlevels > 1
     names = [*frame.columns, *frame.index.names]
-    return not has_default_index(frame) and bool(columns or "id" not in naming.of(names).meanings)
+    is_bare = is_bare_column(frame.iloc[:, 0]) if frame.shape[1] == 1 else has_default_index(frame)
+    return not is_bare and bool(columns or "id" not in naming.of(names).meanings)
 
 
 def _may_be_ids_or_weights(series: Any) -> bool:

@@ -203,6 +203,8 @@ def test_neither_counts_nor_a_header_are_taken_for_ids(cluster: Connection) -> N
         cluster.wcc([("a", "b")], initial=[["id", "value"], ["a", "a"], ["b", "a"]])
     with pytest.raises(UsageError, match="index of its own"):
         cluster.bfs(EDGES, hubs)
+    with pytest.raises(JobError, match="do not say which are an id"):
+        cluster.wcc(EDGES, within=hubs.to_frame())
 
 
 @pytest.mark.parametrize("name", ["{}", "v{}"])

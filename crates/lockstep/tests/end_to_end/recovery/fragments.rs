@@ -2,7 +2,7 @@
 
 use lockstep_protocol::{JobState, JobStatus};
 
-use super::replicas::block_saving;
+use super::replicas::{block_saving, finish};
 use crate::support::Storage::Bucket;
 use crate::support::graphs::{self, Graph, long_road, scramble};
 use crate::support::network_rig::{FAILURE_TIMEOUT, Job, NetworkRig, Target};
@@ -89,6 +89,19 @@ fn one_worker_after_another_is_lost_and_pagerank_keeps_its_bits_without_a_second
         before = job.await_recovery(&before);
     }
     assert_eq!(work_of_loading(&job.finish_with_the_same_bits()), work_of_loading(&first));
+}
+
+#[test]
+fn a_checkpoint_on_the_peers_is_resumed_over_decoded_partitions() {
+    side_by_side([4, 5], |workers| {
+        let mut rig = start_without_saving(&hashed_crawl(), workers);
+        let mut job = rig.submit("job", PAGERANK, [2, 4], "--checkpoint-every 10");
+        let before = job.advance_until(|status| status.peer_checkpoint_superstep >= Some(10));
+        rig.lose_with_disks(&[&before.workers[1].name]);
+        let (report, resumed) = finish(&mut job);
+        assert!(Some(resumed[0]) >= before.peer_checkpoint_superstep && has_decoded(&rig), "{resumed:?}");
+        assert_eq!(work_of_loading(&report), work_of_loading(&before));
+    });
 }
 
 #[test]
