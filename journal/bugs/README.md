@@ -177,6 +177,9 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Wrong answers
 
+- [The outputs of two jobs in text were still read by position](two-outputs-in-text-are-read-by-position.md)
+- [Strings of digits in a job's text were read as numbers](strings-of-digits-in-a-jobs-text-become-numbers.md)
+- [A graph that was prepared with `--distinct` gave an undirected program a neighbour twice](a-prepared-distinct-graph-repeats-neighbours.md)
 - [A sum passed over a class's own `+`](a-sum-passed-over-a-classs-own-plus.md)
 - [A subclass of a built-in type was constructed again](a-subclass-of-a-built-in-type-was-constructed-again.md)
 - [The advice for seeds with weights dropped the weights](the-advice-for-seeds-drops-their-weights.md)
@@ -762,6 +765,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [A list whose weights began late was told to leave out `--min-weight`](late-weights-are-told-to-drop-the-least-weight.md)
 - [`to_spark` opened a part as if to read its rows](to-spark-opens-a-part-as-for-its-rows.md)
 - [A restored job that had finished failed beside its marker](restored-job-that-had-finished-fails.md)
 - [A relayed job waited for ever for links that it did not need](relayed-job-waits-for-links-that-it-does-not-need.md)
