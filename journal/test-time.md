@@ -175,6 +175,9 @@ CI had come to take 45 minutes, with the suites in turns. Eight tests ran at onc
 One runner now starts every suite, the longest first. A slot stands for one cluster, and a test asks the runner for one for each further case. Eight slots are always given out. More follow, up to one for each core,
 only while a quarter of the cores is idle. So the schedule gives way to a host that withholds cores, and to other work. The crowded tests still run last, two at a time, and the doctor's test of rates alone.
 
+From a fresh clone, on a machine that other work kept at a load of 90 to 450, the builds took 13 minutes and the tests 24, with 20 slots always given out. Four of about 720 tasks failed, none for want of a core.
+It has not been timed on an idle machine.
+
 | Option | Why not |
 |---|---|
 | A token for each worker | A test starts workers while its timeouts run, so waiting for a token would be a fault, and two tests could each hold what the other needs |
