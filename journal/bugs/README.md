@@ -6,6 +6,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Open
 
+- [A compiled list of floats makes floats of its integers](a-compiled-list-of-floats-makes-floats-of-integers.md)
 - [One lost worker made all survivors renumber the whole graph again](one-loss-renumbers-the-whole-graph-again.md)
 - [An urgent job pauses four jobs where one would do](urgent-job-pauses-four-jobs-for-one.md)
 - [Two outputs on a full disk block each other](two-outputs-on-a-full-disk-block-each-other.md)
@@ -765,6 +766,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [A field called `items` failed the job](a-field-called-items-failed-the-job.md)
 - [A list whose weights began late was told to leave out `--min-weight`](late-weights-are-told-to-drop-the-least-weight.md)
 - [`to_spark` opened a part as if to read its rows](to-spark-opens-a-part-as-for-its-rows.md)
 - [A restored job that had finished failed beside its marker](restored-job-that-had-finished-fails.md)

@@ -6,7 +6,7 @@
 
 **Cause.** NumPy pickles each array with its own copy of the items.
 
-**Fix.** Where arrays of one object share memory, the object is pickled again with those as views of one buffer.
+**Fix.** Where arrays of one object share memory, the object is pickled again with those as views of one buffer. A second tester found that a row and a column then took their whole table along. So arrays that do not cover the memory between their ends stay copies, and no longer share the items where they meet. The same tester found that pandas' lazy copies then changed together, so an object with a frame or a Series in it is not joined at all.
 
 **Test.** `test_a_slice_within_a_value_follows_its_array`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** cloudpickle makes an empty class, loads all its attributes, and only then sets them. A method's globals are loaded with it, so the set was filled while its members were hashed by their addresses.
 
-**Fix.** The attributes that it takes to load an instance and to hash it are pickled first, and each is set as soon as it is loaded. Hashing the sets anew at the end would have left the named tuple refused.
+**Fix.** The attributes that it takes to load an instance and to hash it are pickled first, and each is set as soon as it is loaded. That missed an inherited hash, and keys that lead to each other, as a second tester showed. So each set and dictionary whose keys have a hash of the user's is also filled again at the end.
 
 **Test.** `test_the_workers_give_what_the_script_itself_does` has a dataclass, one with slots and a named tuple.
 

@@ -90,6 +90,8 @@ class RepeatablePickler(cloudpickle.Pickler):
         self._met: list[Any] = []
         """It has met these constants, and these classes and functions of the user's."""
         self._stand_ins: dict[Any, Any] = {}
+        self._refilled: dict[int, Any] = {}
+        """It has looked at the keys of these."""
         self._last_steps: list[tuple[Any, ...]] = []
         """These calls are made once all has been loaded."""
 
@@ -107,6 +109,11 @@ class RepeatablePickler(cloudpickle.Pickler):
         kind = type(found)
         if kind is str:
             return self._stand_ins.setdefault(found, found)
+        if (kind is dict or kind is set) and id(found) not in self._refilled:
+            self._refilled[id(found)] = found
+            if any(map(has_its_own_hash, {*map(type, found)})):
+                items = [*found.items()] if kind is dict else sorted(found, key=sorting_key)
+                self._last_steps.append((refill, found, items))
         if kind is set or kind is frozenset:
             return self._stand_ins.setdefault(id(found), SortedSet(found))
         if kind is float and id(found) in self._constants:
@@ -168,6 +175,8 @@ class RepeatablePickler(cloudpickle.Pickler):
             kind, type
         )
         self._last_steps += [(setattr, kind, it, attributes.pop(it)) for it in hooks if it in attributes]
+        # A method may lead to a set of the class's instances, which is filled before the class is.
+        first_steps = [Call(setattr, kind, it, attributes[it]) for it in needed_for_keys(kind, attributes)]
         if issubclass(kind, enum.Enum):
             # cloudpickle leaves out the aliases, and the members' attributes.
             arguments[3] = members_of(kind)
@@ -175,11 +184,8 @@ class RepeatablePickler(cloudpickle.Pickler):
                 self._last_steps.append((delattr, kind, "__init__"))
             for name, member in kind.__members__.items():
                 attributes.pop(name, None)
-                self._last_steps.append((fill_member, kind, name, {**vars(member)}))
-        # A method may lead to a set of the class's instances, which is filled before the class is.
-        early = {it: EarlyAttribute(kind, it, attributes[it]) for it in needed_for_keys(kind, attributes)}
-        attributes = early | {name: it for name, it in attributes.items() if name not in early}
-        return make, tuple(arguments), (attributes, *state[1:]), *rest
+                first_steps.append(Call(fill_member, kind, name, {**vars(member)}))
+        return make, tuple(arguments), Call(after, first_steps, state), *rest
 
 
 class SparingPickler(RepeatablePickler):
@@ -201,19 +207,28 @@ class TrialPickler(RepeatablePickler):
         return {}, {}
 
 
-class EarlyAttribute:
-    """It is loaded as its `value`, which its class has from that moment on."""
+class Call:
+    """Loading it makes the call, and gives its result."""
 
-    def __init__(self, kind: type, name: str, value: Any) -> None:
-        self._arguments = kind, name, value
+    def __init__(self, function: Any, *arguments: Any) -> None:
+        self._reduction = function, arguments
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return set_early, self._arguments
+        return self._reduction
 
 
-def set_early(kind: type, name: str, value: Any) -> Any:
-    setattr(kind, name, value)
-    return value
+def after(_steps: Any, result: Any) -> Any:
+    return result
+
+
+def has_its_own_hash(kind: type) -> bool:
+    return not is_installed(kind.__module__) and isinstance(kind.__hash__, FunctionType)
+
+
+def refill(table: Any, items: list[Any]) -> None:
+    """In a cycle, a key may have been hashed before it or its class had all attributes."""
+    table.clear()
+    table.update(items)
 
 
 def needed_for_keys(kind: type, attributes: dict[str, Any]) -> list[str]:

@@ -10,10 +10,14 @@ from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from typing import Any
 
+import numpy
+
 from .modules import is_installed
 
 FIXED: dict[type, Callable[[Any], Any]] = {
     **{it: vars(it)["__getnewargs__"] for it in (bytes, complex, float, int, str, tuple)},
+    BaseException: lambda it: it.args,
+    numpy.ndarray: lambda it: (numpy.ndarray.view(it, numpy.ndarray),),
     frozenset: lambda it: ({*frozenset.__iter__(it)},),
 }
 """These give the arguments of the built-in type's `__new__`."""
@@ -41,6 +45,9 @@ def built_in_base(kind: type) -> Any:
             return it
         if it is not Counter and "_fields" not in vars(it) and not HOOKS.isdisjoint(vars(it)):
             return None
+        # Some exceptions have fields that only their constructors set.
+        if it.__module__ == "builtins" and it.__basicsize__ > BaseException.__basicsize__:
+            return None
     return None
 
 
@@ -58,7 +65,7 @@ def own_dictionary(found: Any) -> Any:
 
 
 def new_instance(base: Any, kind: type, arguments: tuple[Any, ...]) -> Any:
-    return base.__new__(kind, *arguments)
+    return arguments[0].view(kind) if base is numpy.ndarray else base.__new__(kind, *arguments)
 
 
 def fill_instance(instance: Any, state: tuple[Any, ...]) -> None:
@@ -70,9 +77,11 @@ def fill_instance(instance: Any, state: tuple[Any, ...]) -> None:
     elif base in CHANGING:
         base.__init__(instance, *content)
     if attributes == ITS_ITEMS:
-        attributes = {"__dict__": instance}
+        attributes = None, {"__dict__": instance}
     in_dictionary, in_slots = attributes if isinstance(attributes, tuple) else (attributes, {})
-    for name, it in ((in_dictionary or {}) | in_slots).items():
+    if in_dictionary:
+        vars(instance).update(in_dictionary)
+    for name, it in in_slots.items():
         object.__setattr__(instance, name, it)
 
 

@@ -16,7 +16,9 @@ def shared_views(arrays: list[numpy.ndarray]) -> dict[int, tuple[Any, ...]]:
         groups.append((first, max(last, end), [*members, arrays[nth]]))
     reductions: dict[int, tuple[Any, ...]] = {}
     for start, end, members in groups:
-        if any(itertools.starmap(numpy.shares_memory, itertools.combinations(members, 2))):
+        # A row and a column of a table meet in one item, and must not take the table along.
+        is_covered = end - start <= sum(it.nbytes for it in members)
+        if is_covered and any(itertools.starmap(numpy.shares_memory, itertools.combinations(members, 2))):
             buffer = bytearray(ctypes.string_at(start, end - start))
             for it in members:
                 reductions[id(it)] = (

@@ -1,11 +1,13 @@
 """What the oracle does not reach of a program's own objects: their starts, outputs and changes."""
 
+import copy
+import dataclasses
 import enum
 import functools
 import math
 import random
 from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
-from dataclasses import InitVar, dataclass, field
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy
@@ -13,7 +15,20 @@ import pandas
 import pytest
 from numpy.typing import NDArray
 
-from lockstep import Array, CompileError, Fold, JobError, Max, Min, Sum, Vertex, VertexId, program
+from lockstep import (
+    Array,
+    Broadcast,
+    CompileError,
+    Fold,
+    JobError,
+    Max,
+    Min,
+    Sum,
+    Vertex,
+    VertexId,
+    keeping,
+    program,
+)
 
 pytestmark = pytest.mark.interpreted
 CHAIN = [(1, 2), (2, 3)]
@@ -374,7 +389,7 @@ def test_what_an_object_remembers_of_itself_is_no_change(cluster):
 def test_a_slice_within_a_value_follows_its_array(cluster):
     @dataclass
     class Model:
-        first: InitVar[float]
+        first: "dataclasses.InitVar[float]"
         score: float = 0.0
 
         def __post_init__(self, first):
@@ -532,3 +547,111 @@ def test_objects_with_their_own_hash_may_hold_each_other_in_sets(cluster):
         v.vote_to_halt()
 
     assert all(cluster.run(are_near, CHAIN).to_dict().values())
+
+
+def test_subclasses_of_arrays_and_exceptions_arrive_as_they_were_sent(cluster):
+    class Lengths(numpy.ndarray):
+        def __array_finalize__(self, source):
+            self.scale = getattr(source, "scale", 1)
+
+    class MissingError(KeyError):
+        def __init__(self, vertex):
+            super().__init__(f"no {vertex}")
+
+    @program
+    def tell(v: Vertex[str, tuple[Lengths, MissingError]], messages):
+        if v.superstep == 0:
+            lengths = numpy.array([v.id]).view(Lengths)
+            lengths.scale = 1000
+            v.send_to_neighbours((lengths, MissingError(v.id)))
+        for lengths, error in messages:
+            v.value = f"{lengths[0] * lengths.scale}, {error.args[0]}"
+        v.vote_to_halt()
+
+    assert cluster.run(tell, CHAIN).to_dict()[3] == "2000, no 2"
+
+
+def test_a_part_with_its_own_plus_leaves_the_rest_of_a_sum_as_declared(cluster):
+    class Least(NamedTuple):
+        number: int
+
+        def __add__(self, other):
+            return min(self, other)
+
+    class Basket(NamedTuple):
+        items: Counter[Least]
+        least: Least
+
+    baskets = Sum(Basket)
+
+    @program
+    def shop(v: Vertex[int, int], messages):
+        if v.superstep == 0:
+            return v.aggregate(baskets, Basket({Least(0): 1}, Least(v.id)))
+        v.value = v.aggregated(baskets).items.total() + 10 * v.aggregated(baskets).least.number
+        v.vote_to_halt()
+
+    assert cluster.run(shop, CHAIN).to_dict()[1] == 13
+
+
+def test_a_row_and_a_column_do_not_take_their_table_along():
+    table = numpy.zeros((100, 100))
+    assert len(keeping.dumps((table[1], table[:, 1]))) < table.nbytes / 10
+
+
+def test_a_descriptor_does_not_convert_an_attribute_again():
+    class Cents:
+        def __set__(self, instance, euros):
+            vars(instance)["price"] = 100 * euros
+
+    class Basket(list):
+        price = Cents()
+
+    basket = Basket()
+    basket.price = 2
+    with keeping.knowing([Basket]):
+        assert keeping.current.get().loads(keeping.dumps(basket)).price == 200
+
+
+def test_a_lazy_copy_of_pandas_stays_a_copy():
+    series = pandas.Series([1.0, 2.0])
+    original, renamed = keeping.current.get().loads(keeping.dumps((series, series.rename("other"))))
+    original.iloc[0] = 3
+    assert renamed.iloc[0] == 1
+
+
+class Registry(dict):
+    issued = 0
+
+    def issue(self):
+        self.issued += 1
+
+
+@pytest.mark.parametrize(
+    ("shared", "change"),
+    [(Registry(), Registry.issue), (numpy.random.default_rng(1), lambda it: it.random())],
+)
+def test_a_change_to_a_broadcast_generator_or_to_a_containers_attribute_is_an_error(shared, change, cluster):
+    given = Broadcast(object)
+
+    @program(master=lambda master: master.broadcast(given, copy.deepcopy(shared)))
+    def changing(v: Vertex[int, int], messages):
+        if v.superstep == 1:
+            change(v.aggregated(given))
+            v.vote_to_halt()
+
+    with pytest.raises(JobError, match="has changed what all vertices read"):
+        cluster.run(changing, CHAIN)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/a-compiled-list-of-floats-makes-floats-of-integers.md")
+def test_an_integer_in_a_compiled_list_of_floats_computes_as_an_integer(cluster):
+    @program
+    def scramble(v: Vertex[float, list[float]], messages):
+        if v.superstep == 0:
+            v.send(v.id, [v.id, 0.5])
+        for message in messages:
+            v.value = message[0] * 6364136223846793005 % 1000
+        v.vote_to_halt()
+
+    assert cluster.run(scramble, CHAIN, compile="auto").to_dict()[1] == 5

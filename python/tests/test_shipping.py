@@ -80,15 +80,42 @@ class Road(str, enum.Enum):
         member._value_ = code
         return member
     STREET = 1, "street"
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class Size:
-    lanes: int
+    lanes: int = 1
 class Width(Size, enum.Enum):
     WIDE = 4
+    NARROW = 2
+TOLLS = {Width.WIDE: 4, Width.NARROW: 0}
 class Pair(tuple, enum.Enum):
     LOW = 1, 2
 def value(n):
-    return n + (Road.STREET == "street") + 2 * Road.STREET.value + 4 * Width.WIDE.lanes + 32 * Pair.LOW[1]
+    return n + (Road.STREET == "street") + 2 * Road.STREET.value + TOLLS[Width.WIDE] * 4 + 32 * Pair.LOW[1]
+"""
+ZONES = """
+import dataclasses
+class Keyed:
+    def key(self):
+        return ()
+    def __hash__(self):
+        return hash(self.key())
+    def __eq__(self, other):
+        return self.key() == other.key()
+class Cell(Keyed):
+    def __init__(self, row):
+        self.row = row
+    def key(self):
+        return (self.row,)
+    def is_wall(self):
+        return self in WALLS
+@dataclasses.dataclass(unsafe_hash=True)
+class Zone:
+    name: str = ""
+    fares: dict = dataclasses.field(default_factory=dict, compare=False)
+WALLS, NORTH, SOUTH = {Cell(1), Cell(2)}, Zone("north"), Zone("south")
+NORTH.fares[SOUTH], SOUTH.fares[NORTH] = 2, 4
+def value(n):
+    return Cell(n).is_wall() + NORTH.fares.get(SOUTH, 0) + SOUTH.fares.get(NORTH, 0)
 """
 FAR = """
 import dataclasses, math
@@ -103,6 +130,7 @@ def value(n):
 SCRIPTS = {
     **{f"{it} whose method names its instances": {"main.py": CELL.format(head=CELLS[it])} for it in CELLS},
     "enums that construct their members": {"main.py": ROAD},
+    "keys that are hashed before they are whole": {"main.py": ZONES},
     "defaults that are tested by is": {"main.py": FAR},
     "an import within a function": {
         "main.py": "def value(n):\n    import scoring\n    return scoring.score(n)\n",
