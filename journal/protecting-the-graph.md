@@ -68,6 +68,17 @@ The graph has 123 MB. Its coding is lost in the noise of the build, and the two 
 
 The coder's tables take 8 MiB for good, once a partition has 1 MiB and the job has four machines or workers. An executor that decodes a lost checkpoint has them too.
 
+**What it costs on slow links.** The job waits for the coding, also when a loss or a move codes again. A tester of recovery ran 160 MB of strings on two or three workers, once each, on a loaded host.
+
+| | 0.3.0, s | With protection, s |
+|---|--:|--:|
+| To the first checkpoint, at 100 Mbit/s | 5 to 6 | 13 to 14 |
+| The same at 40 Mbit/s | 13 | 30 |
+| Recovery from a kill, with two workers at 40 Mbit/s | 18 | 35 |
+| A move that codes again, at 100 Mbit/s | 10 to 14 | 19 to 21 |
+
+That tester's 87 jobs under faults, of which 54 decoded partitions, all gave the rows of a run without faults. By reading, the tester saw that `Warden::start` drops the fragments when the store is full, though scratch has room.
+
 ## What is left, in order
 
 1. **Run the hashed job on 100 machines** with the frozen one. Nothing here has run on separate machines, or on more than seven workers with a fault. The time of coding shows under `phases.build`, and that of decoding under `phases.read_saved`.
