@@ -182,6 +182,9 @@ proptest! {
         prop_assert_eq!(&built, &Alone::build(&chunk_of(&edges), &partitioning));
         let saved_and_read: Vec<Partition> = built.iter().map(|partition| {
             let mut bytes = Vec::new();
+            partition.put_compact(&mut bytes);
+            assert_eq!(Partition::take_compact(&mut &bytes[..]).as_ref(), Some(partition));
+            bytes.clear();
             partition.put(&mut bytes);
             Partition::take(&mut &bytes[..]).unwrap()
         }).collect();

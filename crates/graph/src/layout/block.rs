@@ -226,8 +226,16 @@ impl Block {
     pub(crate) fn take(input: &mut &[u8]) -> Option<Block> {
         let class_rows: [u32; LONG + 2] = take_array(input)?.try_into().ok()?;
         let (long_edges, targets) = (take_array(input)?, Packed::take(input)?);
-        let (senders, class_edges) = (take_array(input)?, class_edges(&class_rows)?);
-        let rows = class_rows[LONG + 1];
+        Block::of_arrays(class_rows, long_edges, targets, take_array(input)?)
+    }
+
+    pub(super) fn of_arrays(
+        class_rows: [u32; LONG + 2],
+        long_edges: Vec<u32>,
+        targets: Packed,
+        senders: Vec<u16>,
+    ) -> Option<Block> {
+        let (rows, class_edges) = (class_rows[LONG + 1], class_edges(&class_rows)?);
         let is_sound = (class_rows[0], rows as usize) == (0, targets.len())
             && long_edges.len() == rows.checked_sub(class_rows[LONG])? as usize + 1
             && long_edges.is_sorted_by(|a, b| a < b)

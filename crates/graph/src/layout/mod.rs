@@ -3,6 +3,7 @@
 pub mod block;
 pub mod build;
 pub mod by_sender;
+mod compact_block;
 mod gather;
 pub mod original_ids;
 pub mod partition;

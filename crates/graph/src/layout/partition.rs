@@ -83,13 +83,31 @@ impl Partition {
 
     pub fn put(&self, out: &mut Vec<u8>) {
         self.put_unweighted(out);
+        self.put_rest(out);
+    }
+
+    /// As [`Self::put`], in a form that is about a third smaller and slower to write. Nothing is stored in it.
+    pub fn put_compact(&self, out: &mut Vec<u8>) {
+        self.put_edges(Block::put_compact, out);
+        self.put_rest(out);
+    }
+
+    fn put_rest(&self, out: &mut Vec<u8>) {
         self.put_weights(out);
         self.strings.put(out);
         put_count(out, self.merged_edges);
     }
 
     pub fn take(input: &mut &[u8]) -> Option<Partition> {
-        let partition = Partition::take_unweighted(input)?.take_weights(input)?;
+        Partition::take_unweighted(input)?.take_rest(input)
+    }
+
+    pub fn take_compact(input: &mut &[u8]) -> Option<Partition> {
+        Partition::take_edges(Block::take_compact, input)?.take_rest(input)
+    }
+
+    fn take_rest(self, input: &mut &[u8]) -> Option<Partition> {
+        let partition = self.take_weights(input)?;
         Some(Partition { strings: Strings::take(input)?, merged_edges: take_count(input)?, ..partition })
     }
 
@@ -119,18 +137,26 @@ impl Partition {
 
     /// Without the strings too, which no prepared graph has.
     pub fn put_unweighted(&self, out: &mut Vec<u8>) {
+        self.put_edges(Block::put, out);
+    }
+
+    fn put_edges(&self, put_block: fn(&Block, &mut Vec<u8>), out: &mut Vec<u8>) {
         [&self.senders, &self.hub_degrees, &self.listed].iter().for_each(|list| list.put(out));
         OriginalIds::put(self.original_ids.as_ref(), out);
         put_array(out, &self.degrees);
         for blocks in [&self.blocks, &self.hub_blocks] {
             put_count(out, blocks.len() as u64);
-            blocks.iter().for_each(|block| block.put(out));
+            blocks.iter().for_each(|block| put_block(block, out));
         }
     }
 
     pub fn take_unweighted(input: &mut &[u8]) -> Option<Partition> {
+        Partition::take_edges(Block::take, input)
+    }
+
+    fn take_edges(take_block: fn(&mut &[u8]) -> Option<Block>, input: &mut &[u8]) -> Option<Partition> {
         let take_blocks =
-            |input: &mut &[u8]| (0..take_count(input)?).map(|_| Block::take(input)).collect::<Option<_>>();
+            |input: &mut &[u8]| (0..take_count(input)?).map(|_| take_block(input)).collect::<Option<_>>();
         let partition = Partition {
             senders: Packed::take(input)?,
             hub_degrees: Packed::take(input)?,
