@@ -526,6 +526,29 @@ fn workers_that_join_a_long_recovery_restart_it_if_enough_supersteps_are_left() 
 }
 
 #[test]
+fn workers_that_join_never_begin_a_renumbering_again() {
+    for (renumbered, attempt, members) in [(0, 3, 16), (5, 2, 14)] {
+        let mut world = World::with_workers(16);
+        world.begins_by_loading = true;
+        world.submit("job", spec("out", 16));
+        let spend = |world: &mut World, activity: Activity, time: Duration| {
+            for executor in world.executors.values_mut() {
+                executor.progress.own.timing.activity_micros[activity as usize] = time.as_micros() as u64;
+            }
+            world.run(time);
+        };
+        spend(&mut world, Activity::Read, 200 * SECOND);
+        (14..16).for_each(|worker| world.kill_worker(worker));
+        world.run(SECOND);
+        spend(&mut world, Activity::Read, 120 * SECOND);
+        spend(&mut world, Activity::Regions, renumbered * SECOND);
+        (0..2).for_each(|_| world.add_worker());
+        world.run(10 * SECOND);
+        assert_eq!((world.plan().attempt.0, world.plan().members), (attempt, members));
+    }
+}
+
+#[test]
 fn workers_that_join_a_first_load_restart_it_unless_it_is_far_past_reading() {
     // Each case has the seconds for which the second attempt has read, and then shuffled, when the workers join.
     for (read, shuffled, attempt, members) in [(120, 0, 3, 16), (67, 53, 3, 16), (67, 300, 2, 14)] {

@@ -137,6 +137,8 @@ impl Restart {
             || loading < LEAST_LOADING
             || attempt.furthest().is_some()
             || attempt.is_inherited()
+            // A renumbering is never begun again for joiners, who get their share by a move after it.
+            || attempt.progresses().any(|it| it.own.timing.activity_micros[Activity::Regions as usize] > 0)
         {
             return None;
         }
