@@ -185,7 +185,13 @@ impl Executor {
                 let (plan, room) = planned.as_mut().expect(IN_ORDER);
                 let caches = (self.loader.spools().by_split(), self.loader.fragments.clone());
                 let spills_as_a_rule = !self.combine || self.program_info.sends_by_id;
-                let warden = Warden::start(assignment, self.budget.disk, caches, spills_as_a_rule)?;
+                let writes_to_folders = self.store.is_local() || self.staging.is_local();
+                let warden = Warden::start(
+                    assignment,
+                    self.budget.disk,
+                    caches,
+                    (spills_as_a_rule, writes_to_folders),
+                )?;
                 self.spill.when_full(Arc::new(warden.clone()));
                 let (computation, replayed) =
                     self.resume(assignment, plan, room, prefetched.take().expect(IN_ORDER), computes)?;

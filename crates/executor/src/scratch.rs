@@ -38,6 +38,8 @@ pub struct Warden {
     spools: SpoolMap,
     fragments: Fragments,
     spills_as_a_rule: bool,
+    /// Whether the store or the output is a folder, which may be on the scratch disk.
+    writes_to_folders: bool,
     /// Set once the attempt no longer reads the checkpoint that it resumes from.
     segments: Arc<OnceLock<Segments>>,
 }
@@ -49,7 +51,7 @@ impl Warden {
         assignment: &Arc<Assignment>,
         gauge: &'static DiskGauge,
         (spools, fragments): (SpoolMap, Fragments),
-        spills_as_a_rule: bool,
+        (spills_as_a_rule, writes_to_folders): (bool, bool),
     ) -> Result<Warden> {
         let warden = Warden {
             assignment: Arc::downgrade(assignment),
@@ -57,6 +59,7 @@ impl Warden {
             spools,
             fragments,
             spills_as_a_rule,
+            writes_to_folders,
             segments: Arc::default(),
         };
         let (watcher, assignment) = (warden.clone(), assignment.clone());
@@ -65,13 +68,13 @@ impl Warden {
                 && (spills_as_a_rule || !watcher.spools.lock().is_empty() || !watcher.fragments.is_empty())
             {
                 let Some((free, all)) = watcher.gauge.measure() else { continue };
+                let is_tight = free < margin_bytes(all) / 2;
                 if spills_as_a_rule && free < LEAST_FREE_BYTES.max(all / FULL_SHARE) {
                     watcher.shed(&assignment);
-                } else if free < margin_bytes(all) / 2
-                    || assignment.drive(|member, _| waits_for_room(member.progress()))
-                {
-                    // Fragments save more than spools do, so they go only if the disk is still tight without those.
-                    if watcher.spools.lock().is_empty() {
+                } else if is_tight || assignment.drive(|member, _| waits_for_room(member.progress())) {
+                    // Fragments save more than spools do, so they go only if the disk is still tight without those. A full bucket
+                    // gains nothing by them, and it is just when they are needed longest.
+                    if (is_tight || watcher.writes_to_folders) && watcher.spools.lock().is_empty() {
                         watcher.fragments.clear();
                     }
                     watcher.drop_spools(&assignment);

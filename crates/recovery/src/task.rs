@@ -52,7 +52,7 @@ pub enum Task<D: Data> {
     /// Merge this outcome with those of all members. Collective; ends with [`Event::Concluded`].
     Conclude(Outcome),
     /// Read those of the `missing` partitions that are sound in `files`, which are ordered newest first.
-    /// Ends with [`Event::GraphRead`].
+    /// Collective, since fragments come first. It may give [`Event::PartitionBuilt`], and ends with [`Event::GraphRead`].
     ReadGraph { missing: Vec<PartitionId>, files: Vec<SavedFile> },
     /// Read the `missing` partitions from the prepared input. Ends with [`Event::GraphRead`].
     ReadPrepared { missing: Vec<PartitionId> },

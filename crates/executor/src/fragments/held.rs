@@ -1,17 +1,20 @@
 //! The fragments that this member keeps for its peers, in scratch files without names.
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use lockstep_engine::{Extent, Scratch};
 use parking_lot::Mutex;
 
-use super::shards::{Head, Label};
+use super::shards::{Head, Label, Subject};
 use crate::scratch_room::has_room_for_spools;
 
 /// A fragment is known by its label and its index.
 pub type Name = (Label, u8);
+
+/// Frees some scratch space that is worth less than fragments are, and returns whether there was any.
+pub type MakeRoom<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// Clones share the fragments, so that any thread can make room at any time.
 #[derive(Clone)]
@@ -23,7 +26,8 @@ pub struct Fragments {
 
 /// The frames of one round, as they arrive. They share a file, which is freed with the last of them.
 pub struct Arrivals<'a> {
-    folder: &'a Path,
+    fragments: &'a Fragments,
+    make_room: MakeRoom<'a>,
     scratch: Option<Scratch>,
     frames: BTreeMap<Name, Vec<Extent>>,
 }
@@ -50,8 +54,17 @@ impl Fragments {
     }
 
     /// They leave as much of the disk free as spools do.
-    pub(super) fn has_room(&self) -> bool {
-        has_room_for_spools(&self.folder)
+    pub(super) fn has_room(&self, make_room: MakeRoom) -> bool {
+        while !has_room_for_spools(&self.folder) {
+            if !make_room() {
+                return false;
+            }
+        }
+        true
+    }
+
+    pub fn subjects(&self) -> BTreeSet<Subject> {
+        self.whole.lock().keys().map(|(label, _)| label.subject).collect()
     }
 
     pub(super) fn names(&self) -> Vec<Name> {
@@ -62,8 +75,8 @@ impl Fragments {
         self.whole.lock().get(&name).cloned()
     }
 
-    pub(super) fn arrivals(&self) -> Arrivals<'_> {
-        Arrivals { folder: &self.folder, scratch: None, frames: BTreeMap::new() }
+    pub(super) fn arrivals<'a>(&'a self, make_room: MakeRoom<'a>) -> Arrivals<'a> {
+        Arrivals { fragments: self, make_room, scratch: None, frames: BTreeMap::new() }
     }
 
     /// Keeps the fragments that have found room for all of their frames.
@@ -79,9 +92,9 @@ impl Arrivals<'_> {
     /// A frame that finds no room is dropped.
     pub fn receive(&mut self, Head { label, index, .. }: Head, frame: &[u8]) {
         if self.scratch.is_none() {
-            self.scratch = Scratch::create(self.folder).ok();
+            self.scratch = Scratch::create(&self.fragments.folder).ok();
         }
-        let scratch = self.scratch.as_mut().filter(|_| has_room_for_spools(self.folder));
+        let scratch = self.scratch.as_mut().filter(|_| self.fragments.has_room(self.make_room));
         self.frames.entry((label, index)).or_default().extend(scratch.and_then(|it| it.append(frame).ok()));
     }
 }

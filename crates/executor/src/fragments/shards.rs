@@ -12,14 +12,22 @@ use lockstep_protocol::{Attempt, ErasureCode, PartitionId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// What was coded for each partition. The hashes tell one graph from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// The partition itself, as it was built for the survey with this hash.
+    Graph(u64),
+    /// The labels at the home of that number, after so many `sweeps` of the search for communities in this `input`.
+    Labels { input: u64, sweeps: u64 },
+}
+
 /// The name of one coding of one partition. Only fragments with the same label are decoded together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Label {
     pub partition: PartitionId,
     /// The attempt in which it was coded.
     pub attempt: Attempt,
-    /// A hash of the survey that the partition was built for.
-    pub graph: u64,
+    pub subject: Subject,
     pub code: ErasureCode,
     pub bytes: u64,
     pub checksum: u64,
@@ -57,10 +65,18 @@ pub fn split(frame: &[u8]) -> Result<(Head, &[u8])> {
     postcard::take_from_bytes(frame).ok().filter(fits).ok_or_else(Error::malformed_frame)
 }
 
-/// Hands `send` the frames of all fragments of the `bytes` that have this `label`, each with its fragment's index.
-pub fn encode(label: Label, bytes: &[u8], send: impl Fn(u8, Vec<u8>) -> Result<()>) -> Result<()> {
+/// Hands `send` the frames of each fragment that `is_sent` of the `bytes` that have this `label`, with that fragment's index.
+pub fn encode(
+    label: Label,
+    bytes: &[u8],
+    is_sent: impl Fn(u8) -> bool,
+    send: impl Fn(u8, Vec<u8>) -> Result<()>,
+) -> Result<()> {
     let failure = OnceCell::new();
     let send = |stripe, index, shard: &[u8]| {
+        if !is_sent(index) {
+            return Ok(());
+        }
         let head = postcard::to_stdvec(&Head { label, index, stripe }).expect("a head is plain data");
         send(index, [&head, shard].concat()).map_err(|error| {
             failure.get_or_init(|| error);

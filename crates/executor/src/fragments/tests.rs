@@ -1,10 +1,8 @@
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
 
 use lockstep_engine::Pager;
-use lockstep_net::Mesh;
-use lockstep_protocol::{Attempt, AttemptPlan, Exchange, Resources};
+use lockstep_protocol::{Attempt, ErasureCode};
 
 use super::*;
 use crate::member::fixture;
@@ -52,52 +50,22 @@ impl Job {
     /// Runs one attempt, in which all members do the same `work`.
     fn attempt<T: Send>(&mut self, graph: u64, work: impl Fn(&Protection, &Job) -> T + Sync) -> Vec<T> {
         self.attempt += 1;
-        let plan = std::sync::Arc::new(AttemptPlan {
-            attempt: Attempt(self.attempt),
-            members: self.members.len() as u32,
-            machines: self.members.iter().map(|(machine, _)| *machine).collect(),
-            owners: self.owners.clone().into(),
-            ..AttemptPlan::default()
-        });
-        let resources = Resources {
-            local_address: String::new(),
-            worker: String::new(),
-            store_url: String::new(),
-            threads: 1,
-            memory_bytes: 1 << 40,
-            scratch_bytes: 1 << 40,
-            scratch: std::env::temp_dir(),
-            build: Default::default(),
-        };
-        let member = |mesh: Mesh| {
-            let (fragments, budget) =
-                (&self.members[mesh.rank().index()].1, Budget::for_preparing(&resources, false));
-            let assignment = Assignment::new(plan.clone(), mesh, fixture::job_on([Rank(0); 2]).0);
-            let outcome =
-                work(&Protection { assignment: &assignment, budget: &budget, fragments, graph }, self);
-            // Its links must stay up until the others have ended too.
-            (assignment, outcome)
-        };
-        let meshes = Mesh::on_loopback(self.members.len() as _, Exchange::Direct, Duration::from_secs(60));
-        std::thread::scope(|scope| {
-            let start = |mesh| scope.spawn(move || member(mesh));
-            let threads = Vec::from_iter(meshes.unwrap().into_iter().map(start));
-            let ended = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()));
-            ended.into_iter().map(|(_, outcome)| outcome).collect()
+        let machines = Vec::from_iter(self.members.iter().map(|it| it.0));
+        fixture::attempt(Attempt(self.attempt), (&machines, &self.owners), |assignment, budget, _| {
+            let fragments = &self.members[assignment.mesh.rank().index()].1;
+            work(&Protection { assignment, budget, fragments, subject: Subject::Graph(graph) }, self)
         })
     }
 
-    /// Returns how many partitions were coded.
-    fn protect(&mut self) -> usize {
+    fn protect(&mut self) -> Sent {
         self.attempt(GRAPH, |protection, job| {
             let with_size = |id: PartitionId| (id, job.partitions[id.index()].len() as u64);
             let put = |id: PartitionId, bytes: &mut Vec<u8>| {
                 bytes.extend(&job.partitions[id.index()]);
                 Ok(())
             };
-            protection
-                .protect(&Vec::from_iter(protection.assignment.partitions().map(with_size)), put)
-                .unwrap()
+            let partitions = Vec::from_iter(protection.assignment.partitions().map(with_size));
+            protection.protect(&partitions, &put, &|| false).unwrap()
         })[0]
     }
 
@@ -131,7 +99,7 @@ fn partitions_come_back_after_the_losses_that_a_checkpoint_survives_and_after_no
         for losses in (tolerated..tolerated + 2).filter(|&losses| losses < count) {
             let mut random = fastrand::Rng::with_seed(seed);
             let mut job = Job::new(machines, &mut random);
-            assert_eq!(job.protect(), job.partitions.len());
+            assert_eq!(job.protect().coded, job.partitions.len());
             let victims = [vec![0], random.choose_multiple(1..count as u32, losses - 1)].concat();
             let missing = job.lose(|rank, _| victims.contains(&domains[rank]));
             let expected = if losses == tolerated { missing.clone() } else { BTreeSet::new() };
@@ -141,16 +109,63 @@ fn partitions_come_back_after_the_losses_that_a_checkpoint_survives_and_after_no
 }
 
 #[test]
-fn one_loss_after_another_is_survived_and_partitions_are_coded_again_only_when_they_need_it() {
+fn one_loss_after_another_is_survived_and_none_sends_more_than_one_machine_holds() {
     let mut job = Job::new(&[0, 1, 2, 3, 4, 5], &mut fastrand::Rng::with_seed(1));
-    let mut coded = vec![job.protect()];
+    let (graph_bytes, mut sent) = (job.partitions.concat().len() as u64, vec![job.protect()]);
     for victim in 0..5 {
         let missing = job.lose(|_, machine| machine == victim);
         assert_eq!(job.recover(GRAPH, &missing), missing);
-        coded.push(job.protect());
-        assert!(job.members.iter().all(|(_, it)| it.names().len() <= job.partitions.len()));
+        sent.push(job.protect());
+        // No machine holds more of a partition than its share of the four fragments that decoding needs.
+        let most_fragments = 4usize.div_ceil((job.members.len() - 1).max(1));
+        assert!(job.members.iter().all(|(_, it)| it.names().len() <= job.partitions.len() * most_fragments));
+        assert!(sent[sent.len() - 1].bytes <= graph_bytes * most_fragments as u64 / 4, "{sent:?}");
     }
-    assert_eq!(coded, [12, 0, 12, 0, 12, 0]);
+    let counts = Vec::from_iter(sent.iter().map(|it| [it.coded, it.repaired]));
+    assert_eq!(counts, [[12, 0], [0, 0], [0, 12], [0, 12], [0, 12], [0, 0]]);
+}
+
+#[test]
+fn repaired_partitions_survive_half_as_many_losses_as_fresh_ones_whoever_is_lost_or_joins() {
+    for seed in 0..6 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut job = Job::new(&Vec::from_iter(0..random.u32(5..14)), &mut random);
+        job.protect();
+        for spare in 100..108 {
+            let machines = Vec::from_iter(job.members.iter().map(|it| it.0));
+            let parity = lockstep_checkpoint::code_for_domains(machines.len(), false).parity;
+            let victims = random.choose_multiple(machines, parity.div_ceil(2).into());
+            let missing = job.lose(|_, machine| victims.contains(&machine));
+            if job.members.len() < 3 || random.bool() {
+                job.members.push((spare, Fragments::new(std::env::temp_dir())));
+            }
+            assert_eq!(job.recover(GRAPH, &missing), missing, "seed {seed}");
+            job.protect();
+        }
+    }
+}
+
+#[test]
+fn a_partition_that_has_changed_is_coded_afresh_rather_than_repaired() {
+    let mut job = Job::new(&[0, 1, 2, 3, 4, 5], &mut fastrand::Rng::with_seed(4));
+    job.protect();
+    job.lose(|_, machine| machine >= 4);
+    job.partitions[1][0] ^= 1;
+    assert_eq!(job.protect().coded, 1);
+    let missing = job.lose(|_, machine| machine == 0);
+    assert_eq!(job.recover(GRAPH, &missing), missing);
+}
+
+#[test]
+fn evicted_fragments_count_as_lost_and_are_sent_again() {
+    let mut job = Job::new(&[0, 1, 2, 3], &mut fastrand::Rng::with_seed(5));
+    job.protect();
+    assert!(job.members[1].1.clear() && job.members[2].1.clear());
+    let own = BTreeSet::from([PartitionId(0), PartitionId(1)]);
+    assert_eq!(job.recover(GRAPH, &own), BTreeSet::new());
+    assert!(job.protect().bytes > 0);
+    let missing = job.lose(|_, machine| machine == 0);
+    assert_eq!(job.recover(GRAPH, &missing), own);
 }
 
 #[test]
@@ -193,7 +208,7 @@ fn a_shard_with_a_flipped_bit_gives_no_partition() {
     let label = Label {
         partition: PartitionId(0),
         attempt: Attempt(1),
-        graph: GRAPH,
+        subject: Subject::Graph(GRAPH),
         code: ErasureCode { data: 2, parity: 2 },
         bytes: bytes.len() as u64,
         checksum: xxh3_64(&bytes),
@@ -205,7 +220,7 @@ fn a_shard_with_a_flipped_bit_gives_no_partition() {
             frames.lock().insert(index, pager.keep(PageKind::Temporary, frame)?);
             Ok(())
         };
-        shards::encode(label, &bytes, keep).unwrap();
+        shards::encode(label, &bytes, |_| true, keep).unwrap();
         shards::decode(label, [(0, frames.into_inner().split_off(&2))].into())
     };
     assert_eq!([0, 1].map(decode_flipping), [Some(bytes.clone()), None]);

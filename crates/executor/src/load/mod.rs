@@ -50,7 +50,7 @@ pub use self::changed::ChangedGraphLoader;
 pub use self::read::SpoolMap;
 pub use self::read::StringNumbers;
 use self::read::{SpoolEvictor, Spools};
-use self::renumber::Renumbered;
+use self::renumber::{Finished, Renumbered};
 use self::share::{Share, TakeChunk};
 use self::shuffle::Outgoing;
 pub use self::subgraph::Repeats;
@@ -58,7 +58,7 @@ use self::subgraph::{Merging, Sieve};
 use self::survey::Surveyor;
 pub use self::survey::{RenumberingMethod, Survey};
 use self::waves::Waves;
-use crate::fragments::Fragments;
+use crate::fragments::{Fragments, Subject};
 use crate::member::{Assignment, Event, Task};
 use crate::memory::{self, Budget};
 use crate::replicas::{self, Replica};
@@ -85,6 +85,10 @@ pub struct Loader {
     evictor: SpoolEvictor,
     survey: Option<Arc<Survey>>,
     waves: Waves,
+    /// These are steps of a search for communities that was broken off.
+    finished: Finished,
+    /// These are the members' latest.
+    inventories: Arc<[Inventory]>,
     /// If this attempt has contracted the input, these wait for its superstep 0.
     pub links: Links,
 }
@@ -120,6 +124,8 @@ impl Loader {
             evictor,
             survey: None,
             waves: Waves::default(),
+            finished: Finished::default(),
+            inventories: Arc::default(),
             links: Links::default(),
         }
     }
@@ -169,9 +175,7 @@ impl Loader {
                     Ok(())
                 });
             }
-            Task::ReadGraph { missing, files } => {
-                save::read_graph(assignment, &self.store, &self.budget, &missing, &files, &mut self.survey)?
-            }
+            Task::ReadGraph { missing, files } => self.decode_or_read(assignment, missing, files)?,
             Task::ReadPrepared { missing } => self.read_prepared(assignment, &missing)?,
             Task::Exchange(inventory) => {
                 let mut inventory = Inventory { spooled: self.spools.splits_for_attempt(), ..inventory };
@@ -179,6 +183,7 @@ impl Loader {
                 if self.budget.contracts && !assignment.resumes_midway() {
                     (inventory.missing, inventory.missing_but_saved) = (assignment.partitions().collect(), 0);
                 }
+                self.finished.keep_only(&inventory.missing);
                 let waves = self.waves.announce(&inventory.missing);
                 let claims = self.spools.claims.announce(&inventory.missing);
                 let own = (inventory, waves, claims, self.budget.disk.announce());
@@ -187,7 +192,8 @@ impl Loader {
                 self.budget.disk.hear(assignment, occupancies);
                 self.spools.claims.hear(claims);
                 self.waves.hear(waves);
-                return Ok(Event::Inventories(inventories.into()));
+                self.inventories = inventories.into();
+                return Ok(Event::Inventories(self.inventories.clone()));
             }
             Task::Build(inventories) => {
                 let built = self.recover_or_build(assignment, &inventories);
@@ -361,7 +367,7 @@ impl Loader {
         let survey = self.survey.insert(Arc::new(survey)).clone();
         let wanted = inventory::wanted(inventories, &assignment.plan.owners, numbering_of(&survey));
         // What is built again may replace a wrong partition.
-        self.fragments.release(|label| wanted[label.partition.index()]);
+        self.fragments.release(|it| matches!(it.subject, Subject::Graph(_)) && wanted[it.partition.index()]);
         if budget.contracts {
             let links = contract::run(&surveyor, &survey, &wanted, strings)?;
             self.links = if assignment.resumes_midway() { Links::default() } else { links };
@@ -388,6 +394,7 @@ impl Loader {
             shuffle::run(assignment, budget.pager, &room, outgoing, &survey.partitioning, &wanted, waves)?;
         // Building needs their memory.
         drop(renumbered);
+        self.finished.clear();
         drop((numbers, repeats));
         // A sorted input is hardly shuffled. Unless it needs new ids, saving it would take at least as long as a rebuild.
         let shuffling = if has_new_ids { shuffle_begun } else { begun }.elapsed();
@@ -458,10 +465,17 @@ impl Loader {
         // A checkpoint is of no use under other ids.
         let is_needed = is_decided && surveyor.assignment.resumes_midway();
         if let Some(method) = method
-            && let Some(outcome) = renumber::run(surveyor, &survey, method, is_needed)?
+            && let Some(outcome) = renumber::run(
+                surveyor,
+                &survey,
+                method,
+                is_needed,
+                self.keeping(surveyor.assignment, &survey),
+            )?
         {
             return Ok((outcome.survey, Some(outcome.share), outcome.original_ids));
         }
+        self.finished.clear();
         // The renumbering was given up, so a survey of the new ids is useless.
         let survey = if survey.renumbering.is_some() { surveyor.of_input()?.0 } else { survey };
         Ok((survey, None, BTreeMap::new()))

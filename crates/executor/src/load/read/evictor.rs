@@ -47,6 +47,11 @@ impl SpoolEvictor {
         SpoolEvictor { spools, fragments, budget, ask_for_room: Arc::new(|| false) }
     }
 
+    /// Returns whether any spool was on scratch.
+    pub fn evict_spool(&self) -> bool {
+        evict_spool(&self.spools)
+    }
+
     /// Makes room for the pages of an attempt. Checkpoints leave only as much as the last plan took, and the next may take more.
     pub fn serve(&self, ask_for_room: impl Fn() -> bool + Send + Sync + 'static) {
         self.budget

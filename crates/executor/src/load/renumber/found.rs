@@ -3,6 +3,7 @@
 use lockstep_engine::Result;
 use lockstep_graph::{Partitioning, Renumbering, Sample};
 
+use super::Keeping;
 use crate::all_to_all::{AllToAll, RecordBatches, Stop, hash};
 use crate::load::share::{Replay, Share};
 
@@ -31,6 +32,7 @@ pub struct Original<'a, 'b> {
     pub has_weights: bool,
     /// This is the stride of the survey's sample.
     pub stride: u64,
+    pub keeping: Option<Keeping<'b>>,
 }
 
 /// What a method has found.

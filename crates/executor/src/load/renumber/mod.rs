@@ -1,8 +1,8 @@
 //! The stage of loading that gives vertices new ids, by [`regions`] or by [`communities`], and cuts the graph
 //! by those.
 //!
-//! Nothing of it is kept but the survey and the partitions' names. To build a lost partition again, all
-//! members go through it again, and come to the same ids.
+//! Nothing of it is kept in the end but the survey and the partitions' names. To build a lost partition again, all
+//! members go through it again, and come to the same ids. A search for communities that is broken off [keeps](Keeping) its finished steps.
 //!
 //! Invariant: the new ids depend on the edges and the number of partitions alone, not on members, threads,
 //! timing, or who has which edges.
@@ -20,6 +20,7 @@ use lockstep_graph::{OriginalIds, Packed, Partitioning, Renumbering, Sample};
 use lockstep_net::Mesh;
 use lockstep_protocol::{Activity, Layout, PartitionId};
 
+pub use self::communities::{Finished, Keeping};
 pub use self::found::Renumbered;
 use self::found::{Found, Original};
 use super::progress::{FINDING_COMMUNITIES, FINDING_REGIONS, ProgressRange};
@@ -66,6 +67,7 @@ pub fn run<'a>(
     earlier: &Survey,
     method: RenumberingMethod,
     is_needed: bool,
+    keeping: Option<Keeping>,
 ) -> Result<Option<Outcome<'a>>> {
     let Surveyor { assignment, budget, .. } = surveyor;
     assignment.begin(Activity::Regions);
@@ -83,7 +85,13 @@ pub fn run<'a>(
     let progress_range = ProgressRange::new(assignment, fractions, records as usize);
     let budget = if is_needed { **budget } else { budget.with_margin_for_recovery() };
     let asker = Asker::new(&budget, assignment);
-    let has_room = |bytes| asker.has_room(bytes);
+    // What is kept only for a later attempt is the first to give way.
+    let has_room = |bytes| {
+        budget.admit_more(assignment, bytes).is_ok() || {
+            keeping.inspect(|it| it.finished.clear());
+            asker.has_room(bytes)
+        }
+    };
     let on_step = |records| progress_range.advance(records as usize);
     let all_to_all = AllToAll::new(&assignment.mesh, &assignment.plan.owners, &has_room, &on_step);
     let own_edges = edges * all_to_all.own.len() as u64 / all_to_all.homes() as u64;
@@ -91,9 +99,10 @@ pub fn run<'a>(
     let is_paged = method == RenumberingMethod::Communities && should_page(&budget, own_edges, spool_bytes);
     let page_bytes = budget.page_bytes(all_to_all.own.len());
     let all_to_all = all_to_all.paged_by(is_paged.then_some(budget.pager), page_bytes);
+    let keeping = keeping.map(|it| Keeping { is_caching: it.is_caching && !is_paged, ..it });
     surveyor.spools.expect_many_passes();
     // Each step frees about as much as the next takes, and fresh pages would cost a sixth of the time.
-    let outcome = memory::reusing_freed_memory(|| renumber(&all_to_all, surveyor, earlier, method));
+    let outcome = memory::reusing_freed_memory(|| renumber(&all_to_all, surveyor, earlier, method, keeping));
     match outcome {
         Ok(outcome) => Ok(Some(outcome)),
         Err(Stop::Failed(error)) => Err(error),
@@ -134,6 +143,7 @@ fn renumber<'a>(
     surveyor: &Surveyor<'a>,
     earlier: &Survey,
     method: RenumberingMethod,
+    keeping: Option<Keeping>,
 ) -> Result<Outcome<'a>, Stop> {
     let (spools, (edges, stride)) = (surveyor.spools, surveyor.edges_and_stride()?);
     let release = |split| spools.mark_shuffled(split);
@@ -143,6 +153,7 @@ fn renumber<'a>(
         edges,
         has_weights: spools.keep_weights(),
         stride,
+        keeping,
     };
     let Found { renumbering, share, sample, send_names } = find(all_to_all, original, method)?;
     let survey = match earlier.renumbering == Some(renumbering) {

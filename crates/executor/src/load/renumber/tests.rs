@@ -1,3 +1,5 @@
+mod losses;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -185,7 +187,14 @@ fn edges_of(chunk: &Chunk) -> impl Iterator<Item = (u64, u64, u64)> {
 
 fn original<'a>(share: Share<'a>, all_splits: &[Chunk]) -> Original<'a, 'static> {
     let edges = all_splits.iter().map(|split| split.sources.len() as u64).sum();
-    Original { share, release: &drop, edges, has_weights: !all_splits[0].weights.is_empty(), stride: 7 }
+    Original {
+        share,
+        release: &drop,
+        edges,
+        has_weights: !all_splits[0].weights.is_empty(),
+        stride: 7,
+        keeping: None,
+    }
 }
 
 /// One member's part, with its names by the first id of their range.

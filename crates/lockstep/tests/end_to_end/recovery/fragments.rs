@@ -113,6 +113,56 @@ fn with_too_few_fragments_left_the_graph_is_renumbered_again() {
     assert!(job.finish().phases.regions > before.phases.regions);
 }
 
+#[test]
+fn a_loss_during_the_search_for_communities_keeps_its_finished_steps_and_the_bits_of_pagerank() {
+    let (marked, resumed) = ("fragments of the labels", "goes on from the labels that it has kept");
+    let has_logged = |rig: &NetworkRig, words: &str| rig.logs().values().any(|log| log.contains(words));
+    side_by_side([false, true], |is_in_shuffle| {
+        let mut rig = start_without_saving(&hashed_crawl(), 5);
+        let mut job = rig.submit("job", PAGERANK, [4, 4], "");
+        let marks = || rig.logs().values().map(|log| log.matches(marked).count()).sum::<usize>();
+        // The second mark shows that all have kept the first.
+        let before = match is_in_shuffle {
+            false => job.advance_by(8192, |_| marks() >= 2),
+            true => job.step_until(8192, |status| status.phases.shuffle > 0.0),
+        };
+        assert_eq!(before.state, JobState::Loading);
+        rig.lose_with_disks(&[&before.workers[1].name]);
+        job.finish_with_the_same_bits();
+        assert!(has_logged(&rig, resumed));
+        assert!(!is_in_shuffle || has_logged(&rig, "have kept sections"));
+    });
+}
+
+#[test]
+fn partitions_that_the_store_has_are_decoded_while_their_fragments_last() {
+    let mut rig = NetworkRig::with_timeout(Bucket, 4, FAILURE_TIMEOUT);
+    rig.put_edges(hashed_crawl().tsv());
+    // The fragments stay until the store has a checkpoint too.
+    (0..4).for_each(|nth| rig.hold_writes(&format!("w{nth}"), "/checkpoints/"));
+    let mut job = rig.submit("job", PAGERANK, [2, 4], "");
+    advance_to_supersteps(&job);
+    let before = job.until_graph_is_saved();
+    rig.lose_with_disks(&[&before.workers[1].name]);
+    let (report, _) = finish(&mut job);
+    assert!(has_decoded(&rig));
+    assert_eq!(work_of_loading(&report), work_of_loading(&before));
+}
+
+#[test]
+fn spools_that_fill_the_scratch_space_give_way_to_fragments() {
+    let mut rig = NetworkRig::with_timeout(Bucket, 0, FAILURE_TIMEOUT);
+    (0..4).for_each(|nth| rig.launch_with(&format!("w{nth}"), "--scratch-limit 1MiB"));
+    rig.await_workers(4);
+    rig.put_edges_in(16, &hashed_crawl().tsv());
+    block_saving(&rig);
+    let mut job = rig.submit("job", PAGERANK, [2, 4], "");
+    let before = advance_to_supersteps(&job);
+    assert!(rig.logs().values().any(|log| log.contains("some input will be read twice")));
+    rig.lose_with_disks(&[&before.workers[1].name]);
+    assert_eq!(work_of_loading(&job.finish()), work_of_loading(&before));
+}
+
 /// A checkpoint survives this. See journal/bugs/one-loss-renumbers-the-whole-graph-again.md.
 #[test]
 #[should_panic(expected = "the fragments have ended with their executors")]

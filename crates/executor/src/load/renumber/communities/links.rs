@@ -7,6 +7,7 @@
 //! its source's final label, so one is sent even if it has no targets left.
 
 use std::hint::select_unpredictable;
+use std::sync::Arc;
 
 use lockstep_engine::{Error, Result};
 use lockstep_graph::{Chunk, radix_sort_by_key};
@@ -40,6 +41,32 @@ impl Link {
 
     pub fn voter(self) -> u32 {
         self.0 as u32 % (1 << VOTER_BITS)
+    }
+}
+
+/// What has been sent to one home.
+pub struct Runs {
+    pub asking: Arc<RecordBatches<1>>,
+    /// These have the links, if an earlier attempt has sent them. They ask for nothing.
+    pub earlier: Option<Arc<RecordBatches<1>>>,
+}
+
+impl Runs {
+    pub fn read_ahead(&self) {
+        self.asking.read_ahead();
+    }
+
+    fn records(&self) -> u64 {
+        self.asking.records() + self.earlier.as_ref().map_or(0, |it| it.records())
+    }
+
+    /// Hands `take` each batch, with the home to answer to.
+    fn for_each_batch(
+        &self,
+        mut take: impl FnMut(Option<u64>, &[u64]) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        self.earlier.iter().try_for_each(|it| it.for_each_batch(|_, [column]| take(None, column)))?;
+        self.asking.for_each_batch(|asker, [column]| take(Some(asker), column))
     }
 }
 
@@ -103,7 +130,7 @@ pub fn sample(
 pub fn choose(
     all_to_all: &AllToAll,
     fingerprints: Fingerprints,
-    runs: RecordBatches<1>,
+    runs: Runs,
     sampled: &[u64],
 ) -> Result<Chosen, Stop> {
     // The places of all ballots are counted in 32 bits.
@@ -143,13 +170,13 @@ pub fn choose(
 fn number_voters(
     all_to_all: &AllToAll,
     fingerprints: Fingerprints,
-    runs: RecordBatches<1>,
+    runs: Runs,
 ) -> Result<(Index, Vec<Link>, RecordBatches<1>), Stop> {
     let mut asked = all_to_all.new_batches();
     let (mut index, mut links) = (Index::default(), Vec::with_capacity(runs.records() as usize));
     index.reserve(all_to_all, runs.records() as usize / 12)?;
     let (mark, mut sources, mut numbers) = (1 << fingerprints.bits, Vec::new(), Vec::new());
-    runs.for_each_batch(|asker, [column]| {
+    runs.for_each_batch(|asker, column| {
         if column.first().is_none_or(|&first| first < mark) {
             return Err(Error::malformed_frame().into());
         }
@@ -162,7 +189,7 @@ fn number_voters(
         }
         index.add(all_to_all, &sources[..count], &mut numbers)?;
         sources.iter_mut().zip(&numbers).for_each(|(source, &number)| *source = number.into());
-        asked.add_columns(asker, [&sources[..count]]);
+        asker.inspect(|&asker| asked.add_columns(asker, [&sources[..count]]));
         let (start, mut begun) = (links.len(), 0);
         links.resize(start + column.len(), Link::default());
         for (nth, &word) in column.iter().enumerate() {

@@ -37,7 +37,8 @@ pub fn open_head(head: u64) -> (Label, usize) {
 }
 
 /// Returns the runs of each of this member's sections. The `voters` of each home have their labels, and what was asked
-/// about them when the `share` was sampled in so many `lots`. `release` is told of each split that has been sent.
+/// about them when the `share` was sampled in so many `lots`. `release` is told of each split that has been sent. Only the
+/// `wanted` sections get their runs.
 pub fn run(
     all_to_all: &AllToAll,
     fingerprints: Fingerprints,
@@ -45,6 +46,7 @@ pub fn run(
     release: &(dyn Fn(usize) + Sync),
     popular: &Popular,
     voters: Vec<(Vec<Label>, Queries)>,
+    wanted: &[bool],
 ) -> Result<Vec<Moved>, Stop> {
     let answers =
         all_to_all.step(all_to_all.own.iter().zip(voters), |(&home, (labels, queries)), outbox| {
@@ -77,7 +79,10 @@ pub fn run(
         for split in share.lot(nth, lots) {
             (share.replay)(split, &mut |chunk| {
                 all_to_all.note_edges(chunk.len());
-                let mut add = |section, source, label: Label, links: Range<usize>| {
+                let mut add = |section: usize, source, label: Label, links: Range<usize>| {
+                    if !wanted[section] {
+                        return Ok(());
+                    }
                     let head = u64::from(label) << LENGTH_BITS | links.len() as u64;
                     let weights = bytemuck::cast_slice(chunk.weights.get(links.clone()).unwrap_or_default());
                     waiting.add(section, [&[source, head], &chunk.targets[links], weights])

@@ -7,7 +7,8 @@
 //! What a home has for each link is needed only in its own turn, and may lie on scratch in between.
 //!
 //! Invariant: a place in a ballot is written at most once between two turns of its home, and a vote does not
-//! depend on the order of the places. So the labels do not depend on the order in which anything arrives.
+//! depend on the order of the places. So the labels do not depend on the order in which anything arrives, and a sweep
+//! needs nothing of the earlier ones but their labels (`marks.rs`).
 
 use std::mem::take;
 
@@ -15,8 +16,9 @@ use lockstep_engine::PageBuffer;
 
 use super::ballots::{BLANK, Label, MOST_PLACES, count_votes, label_from};
 use super::fingerprints::Fingerprints;
-use super::links::{self, Chosen, Link, Queries};
+use super::links::{self, Chosen, Link, Queries, Runs};
 use super::lists::{Lists, OpenLists, read_news, write_news};
+use super::marks::Marks;
 use crate::all_to_all::{AllToAll, Kept, Outbox, RecordBatches, Stop, reading_ahead};
 use crate::load::renumber::index::Index;
 
@@ -53,12 +55,14 @@ struct Electorate {
 pub fn run(
     all_to_all: &AllToAll,
     fingerprints: Fingerprints,
-    links: Vec<RecordBatches<1>>,
+    links: Vec<Runs>,
     sampled: &[Vec<u64>],
+    marks: &Marks,
 ) -> Result<Vec<(Vec<Label>, Queries)>, Stop> {
-    let homes = all_to_all.own.iter().zip(reading_ahead(links, RecordBatches::read_ahead)).zip(sampled);
+    let homes = all_to_all.own.iter().zip(reading_ahead(links, Runs::read_ahead)).zip(sampled);
     let subscriptions = all_to_all.step(homes, |((&home, links), sampled), outbox| {
-        let chosen = links::choose(all_to_all, fingerprints, links, sampled)?;
+        let mut chosen = links::choose(all_to_all, fingerprints, links, sampled)?;
+        marks.enlist(all_to_all, home, &chosen.voters, &mut chosen.first_labels)?;
         Electorate::subscribe(all_to_all, fingerprints, home, chosen, outbox)
     })?;
     let mut homes = subscriptions.results;
@@ -72,7 +76,10 @@ pub fn run(
     });
     all_to_all.map(informed, |(home, news)| home.make_ballots(all_to_all, news))?;
 
-    for sweep in 0..MOST_SWEEPS {
+    for sweep in marks.sweeps_done..MOST_SWEEPS {
+        if marks.is_due_before(sweep) {
+            marks.make(all_to_all, sweep, &all_to_all.map(&homes, |home| home.labels(all_to_all))?)?;
+        }
         // One order of ties for ever would let a few labels win everywhere.
         let (tie_salt, mut sent) = (label_from(!sweep), 0);
         for turn in 0..TURNS {
@@ -88,18 +95,19 @@ pub fn run(
         }
     }
 
-    all_to_all.map(
-        reading_ahead(homes, |home| home.places.read_ahead()),
-        |Electorate { bounds, places, queries, .. }| {
-            all_to_all.admit(places.reading_bytes() + bounds.len() as u64 * 4)?;
-            let mut buffer = PageBuffer::default();
-            let places = places.read(&mut buffer)?;
-            Ok((bounds.windows(2).map(|ballot| places[ballot[0] as usize]).collect(), queries))
-        },
-    )
+    let homes = reading_ahead(homes, |home| home.places.read_ahead());
+    all_to_all.map(homes, |home| Ok((home.labels(all_to_all)?, home.queries)))
 }
 
 impl Electorate {
+    /// Returns each voter's own label.
+    fn labels(&self, all_to_all: &AllToAll) -> Result<Vec<Label>, Stop> {
+        all_to_all.admit(self.places.reading_bytes() + self.bounds.len() as u64 * 4)?;
+        let mut buffer = PageBuffer::default();
+        let places = self.places.read(&mut buffer)?;
+        Ok(self.bounds.windows(2).map(|ballot| places[ballot[0] as usize]).collect())
+    }
+
     /// Sends each home the gaps between the sorted fingerprints of the targets that it has.
     fn subscribe(
         all_to_all: &AllToAll,

@@ -34,6 +34,7 @@ pub struct Edges {
 }
 
 /// A section's names, by number. The pages that belong here come first, and the others in the order in which links first name them.
+#[derive(Clone)]
 pub struct Names {
     pub all: Vec<u64>,
     /// This has how many links lead to each, up to the most that it can count.
