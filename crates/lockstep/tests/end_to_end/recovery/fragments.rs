@@ -152,13 +152,14 @@ fn partitions_that_the_store_has_are_decoded_while_their_fragments_last() {
 #[test]
 fn spools_that_fill_the_scratch_space_give_way_to_fragments() {
     let mut rig = NetworkRig::with_timeout(Bucket, 0, FAILURE_TIMEOUT);
-    (0..4).for_each(|nth| rig.launch_with(&format!("w{nth}"), "--scratch-limit 1MiB"));
+    // Three quarters of this may be filled. That is about what a worker's spools take.
+    (0..4).for_each(|nth| rig.launch_with(&format!("w{nth}"), "--scratch-limit 2600KiB"));
     rig.await_workers(4);
-    rig.put_edges_in(16, &hashed_crawl().tsv());
+    rig.put_edges_in(16, &hashed_crawl().tsv().repeat(4));
     block_saving(&rig);
     let mut job = rig.submit("job", PAGERANK, [2, 4], "");
     let before = advance_to_supersteps(&job);
-    assert!(rig.logs().values().any(|log| log.contains("some input will be read twice")));
+    assert!(before.workers.iter().all(|it| it.peak_scratch_bytes > 1900 << 10), "{before:?}");
     rig.lose_with_disks(&[&before.workers[1].name]);
     assert_eq!(work_of_loading(&job.finish()), work_of_loading(&before));
 }
