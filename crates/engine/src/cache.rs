@@ -7,6 +7,8 @@ pub const LINE_BYTES: usize = 64;
 /// How far ahead an array that is read in order is prefetched.
 pub const STREAM_AHEAD_BYTES: usize = 2048;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Kernels before 6.1 refuse this advice.
+const MADV_COLLAPSE: i32 = 25;
 
 /// Where the system hands out huge pages unasked, every half-filled buffer could hold 2 MiB more than
 /// is budgeted for it.
@@ -32,6 +34,8 @@ pub fn scattered<T: Clone>(item: T, len: usize) -> Vec<T> {
     // SAFETY: the pages lie within the array, and this advice changes nothing that they hold.
     let _not_supported = unsafe { madvise(start.cast(), bytes, Advice::LinuxHugepage) };
     array.resize(len, item);
+    // SAFETY: as above. Memory that the allocator has reused still has its small pages.
+    unsafe { libc::madvise(start.cast(), bytes, MADV_COLLAPSE) };
     array
 }
 

@@ -45,7 +45,7 @@ use lockstep_engine::{CallScope, SCRATCH_USAGE, Watched, erase, erase_component_
 use lockstep_program::{ComponentProgram, Parameters, Program};
 use lockstep_protocol::{CodeKind, JobSetup, ProgramSpec, Resources};
 pub use member::log_context::LogContext;
-pub use memory::{never_keep_freed_memory, return_code_pages};
+pub use memory::{PoolAllocator, never_keep_freed_memory, return_code_pages};
 pub use parameters::with_stand_ins;
 
 use crate::attempt::Executor;

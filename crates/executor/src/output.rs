@@ -42,7 +42,7 @@ pub fn write(
 ) -> Result<Staged> {
     let mut threads = rayon::current_num_threads();
     if !staging.is_local() {
-        memory::free_eagerly();
+        memory::free_heap_eagerly();
         threads = threads.min(room.uploads);
     }
     let vertices = Vec::from_iter(plan.shards.iter().map(|shard| shard.ids.len() as u64));

@@ -15,7 +15,7 @@ const SAMPLING_SHARE: u64 = 8;
 /// An id takes at least about this much in a packed list.
 const LEAST_ID_BYTES: u64 = 2;
 /// Even a web crawl in the order of its URLs has a row for this many edges.
-const MOST_EDGES_A_ROW: u64 = 6;
+pub(super) const MOST_EDGES_A_ROW: u64 = 6;
 
 #[derive(Clone, Copy)]
 pub(super) struct Estimate {
@@ -45,7 +45,7 @@ impl Budget {
         }
     }
 
-    fn least_counts(&self, assignment: &Assignment, edges: u64, vertices: u64) -> Counts {
+    pub(super) fn least_counts(&self, assignment: &Assignment, edges: u64, vertices: u64) -> Counts {
         let low = self.counts(assignment, edges, vertices, edges / MOST_EDGES_A_ROW, LEAST_ID_BYTES);
         Counts { senders: low.rows.min(vertices / 2), receive_map_mirrors: low.rows / 2, ..low }
     }

@@ -9,8 +9,9 @@ use lockstep_protocol::{FailureReason, Footprint};
 
 use super::Budget;
 use super::admission::refuse;
-use super::estimate::{Estimate, hub_degree_bytes};
+use super::estimate::{Estimate, MOST_EDGES_A_ROW, hub_degree_bytes};
 use super::need::bins;
+use super::pool::POOL;
 use crate::load::Survey;
 use crate::member::Assignment;
 
@@ -20,6 +21,9 @@ const SAMPLED_EDGE_BYTES: u64 = 64;
 const AMPLE_MEMORY_BYTES_AN_EDGE: u64 = 16;
 /// Few need more than this in memory and scratch space together, even with hashed ids and weights.
 const AMPLE_BYTES_AN_EDGE: u64 = 64;
+
+/// The pool may hand out this share of the limit. Its free pages are of no use to small allocations, which need the rest.
+const POOL_SHARE_OF_LIMIT: u64 = 2;
 
 /// What a survey leaves room for.
 pub struct LoadingRoom {
@@ -69,6 +73,24 @@ impl Budget {
         let room_bytes =
             self.limit_bytes.saturating_sub(self.fixed_bytes()).saturating_add(self.scratch_bytes);
         edges <= (self.limit_bytes / AMPLE_MEMORY_BYTES_AN_EDGE).min(room_bytes / AMPLE_BYTES_AN_EDGE)
+    }
+
+    /// Has large arrays come from the [pool](super::pool), if a share of so many `edges` is sure to fit. An interpreter could not use
+    /// its pages.
+    pub fn open_pool_for(&self, edges: u64) {
+        if self.is_ample_for(edges) && !self.is_interpreted {
+            POOL.open((self.limit_bytes / POOL_SHARE_OF_LIMIT) as usize);
+        }
+    }
+
+    /// Touches the memory for the partitions and the plan of a share of so many `edges`, by the low estimate. Its `sources` may have been
+    /// counted once in each file, so no more are taken for vertices than there are rows.
+    pub fn touch_ahead_for(&self, assignment: &Assignment, edges: u64, sources: u64) {
+        if self.computes && !self.contracts {
+            let vertices = sources.min(edges / MOST_EDGES_A_ROW);
+            let need = self.engine_need(self.least_counts(assignment, edges, vertices));
+            POOL.touch_ahead(need.all_page_bytes as usize);
+        }
     }
 
     /// Returns what this member needs, unless it has room for its share of a part of the input with these totals.

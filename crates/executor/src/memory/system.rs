@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use lockstep_engine::children;
 
 use super::files;
+use super::pool::POOL;
 
 /// Even when memory is freed eagerly, each thread's arena may keep this much at its end.
 pub const ARENA_SLACK_BYTES: u64 = 4 << 20;
@@ -58,7 +59,14 @@ fn status_bytes<const N: usize>(process: &str, labels: [&str; N]) -> [u64; N] {
 
 /// For the first load, which frees the raw edges bit by bit: they must leave the process as they go. And after a
 /// superstep that spilled, or each thread's arena would come to keep the most messages that it ever held.
+/// An open [pool](super::pool) is closed for good.
 pub fn free_eagerly() {
+    POOL.close();
+    free_heap_eagerly();
+}
+
+/// The same for a stage that is not short of memory, and so leaves the pool as it is.
+pub fn free_heap_eagerly() {
     KEEPS_FREED_MEMORY.store(false, Ordering::Relaxed);
     let is_near_limit = IS_NEAR_LIMIT.load(Ordering::Relaxed);
     tune_allocator(512 << 10, if is_near_limit { LEAST_ARENA_SLACK_BYTES } else { ARENA_SLACK_BYTES } as i32);
@@ -76,7 +84,7 @@ pub fn keep_freed_memory() {
 pub fn reusing_freed_memory<T>(stage: impl FnOnce() -> T) -> T {
     keep_freed_memory();
     let outcome = stage();
-    free_eagerly();
+    free_heap_eagerly();
     outcome
 }
 

@@ -19,6 +19,7 @@ use lockstep_program::{Weights, split_mix};
 use lockstep_protocol::{InputWeights, JobSetup, PartitionId};
 use lockstep_recovery::InputCosts;
 use lockstep_store::Store;
+use multiversion::multiversion;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +73,8 @@ pub struct Spool {
     /// As it is on scratch, where a chunk has weights only if it had in the input.
     counts: SplitCounts,
     weighted_edges: u64,
+    /// The chunks that are sorted have so many distinct sources.
+    sorted_sources: u64,
     weights: InputWeights,
     /// At the guessed stride, unless that took too much.
     sample: Option<Sample>,
@@ -143,6 +146,7 @@ impl Spool {
     /// `bytes` are the chunk's.
     fn append(&mut self, chunk: &Chunk, scratch: Option<&mut Scratch>, bytes: &[u8]) {
         self.counts.edges += chunk.sources.len() as u64;
+        self.sorted_sources += distinct_if_sorted(&chunk.sources);
         self.weighted_edges += chunk.weights.len() as u64;
         self.weights = self.weights.max(InputWeights::of(&chunk.weights));
         self.counts.listed += chunk.vertices.len() as u64;
@@ -163,6 +167,16 @@ impl Spool {
         let extents = std::mem::take(&mut *self.extents.lock());
         free_unshared(extents.into_iter().map(|stored| stored.extent));
     }
+}
+
+/// Returns 0 unless the `ids` are sorted.
+#[multiversion(targets("x86_64+avx2"))]
+fn distinct_if_sorted(ids: &[u64]) -> u64 {
+    let (mut rises, mut falls) = (0, 0);
+    for (id, next) in ids.iter().zip(ids.get(1..).unwrap_or_default()) {
+        (rises, falls) = (rises + u64::from(id < next), falls + u64::from(id > next));
+    }
+    if falls == 0 { rises } else { 0 }
 }
 
 /// Frees the scratch space of one of the `spools`, and returns whether any had some. Those that the shuffle is done with
@@ -308,6 +322,7 @@ impl Spools {
             let open =
                 || Input::open(assignment, &self.store, &self.job, self.budget, self.weights, self.both_ways);
             self.input = Some(assignment.retry(Need::Essential, open)?);
+            self.budget.open_pool_for(self.input().estimated_edges() / assignment.mesh.members() as u64);
         }
         Ok(self.input())
     }
@@ -355,12 +370,26 @@ impl Spools {
                     let spool = self.read(assignment, split, spooler, &sampled, &speedometer)?;
                     self.by_split.lock().insert(split, Arc::new(spool));
                     progress_range.step();
+                    if self.input().is_remote() {
+                        self.touch_ahead(assignment);
+                    }
                     Ok(())
                 })
             })
         });
         self.reading += begun.elapsed();
         read.map(drop)
+    }
+
+    /// Uses the time in which the other readers wait for the store. A member may read more than its share of the graph.
+    fn touch_ahead(&self, assignment: &Assignment) {
+        let add = |(edges, sources), spool: &Arc<Spool>| {
+            (edges + spool.counts.edges, sources + spool.sorted_sources)
+        };
+        let (spooled_edges, sources) = self.by_split.lock().values().fold((0, 0), add);
+        let share = self.input().estimated_edges() / assignment.plan.owners.len() as u64;
+        let edges = (share * assignment.partitions().count() as u64).min(spooled_edges);
+        self.budget.touch_ahead_for(assignment, edges, sources);
     }
 
     /// Returns the splits that this member answers for, given those that each has `spooled`.
