@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use lockstep_protocol::{ErasureCode, KeptFiles, Rank, Tolerance};
 
-const MOST_MACHINES_IN_A_GROUP: usize = 128;
+pub(crate) const MOST_MACHINES_IN_A_GROUP: usize = 128;
 
 /// The workers of one machine share its disks, so a wide code among them would gain little for its many small files.
 const MOST_WORKERS_IN_A_GROUP: usize = 16;
@@ -114,6 +114,12 @@ pub fn code_for_domains(domains: usize, is_one_machine: bool) -> ErasureCode {
     let count = domains.min(widest_group(is_one_machine));
     let parity = tolerated_losses(count);
     ErasureCode { data: (count - parity) as u8, parity: parity as u8 }
+}
+
+/// A *wide* code has more fragments than a cluster on one machine ever uses. They are so many and so small that their connections
+/// and files cost more than their bytes.
+pub(crate) fn is_wide(code: ErasureCode) -> bool {
+    code.fragments() > MOST_WORKERS_IN_A_GROUP
 }
 
 fn widest_group(is_one_machine: bool) -> usize {

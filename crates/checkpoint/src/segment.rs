@@ -44,7 +44,7 @@ impl Sink for Put {
     }
 
     fn finish(self: Box<Self>) -> Result<u64> {
-        self.link.map_or(Ok(()), Link::end_put).map_err(unkept).map(|()| self.bytes)
+        self.link.map(Link::end_put).transpose().map_err(unkept).map(|_| self.bytes)
     }
 }
 

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::disk::{Files, Location};
 use crate::keeper::{Action, DiskRoom, Event, TransferId};
 use crate::net::client::FileClient;
+use crate::net::lasting::LastingConnections;
 use crate::net::pool::Pool;
 use crate::net::server::Session;
 use crate::transfer::Transfer;
@@ -31,6 +32,7 @@ pub struct Service {
     /// Each running transfer has a flag that cancels it.
     transfers: Arc<Mutex<BTreeMap<TransferId, Arc<AtomicBool>>>>,
     pool: Arc<Pool>,
+    connections: Arc<LastingConnections>,
     sent_bytes: Arc<AtomicU64>,
     peer_timeout: Duration,
 }
@@ -50,6 +52,7 @@ impl Service {
             worker_name,
             transfers: Arc::default(),
             pool: Pool::new()?,
+            connections: Arc::default(),
             sent_bytes: Arc::default(),
             peer_timeout: LEAST_PEER_TIMEOUT,
         })
@@ -63,7 +66,12 @@ impl Service {
     /// Starts an action without waiting for any disk or peer.
     pub fn perform(&self, action: Action, identity: &Identity) {
         match action {
-            Action::Delete(name) => self.files.delete(name),
+            Action::Delete(name) => {
+                self.files.delete(name);
+                if self.files.is_empty() {
+                    self.connections.close_all();
+                }
+            }
             Action::Note(reached) => self.files.note(reached),
             Action::Protect(id, order) => self.begin(id, identity, move |it| it.protect(&order)),
             Action::Upload(id, order) => self.begin(id, identity, move |it| it.upload(&order)),
@@ -86,8 +94,8 @@ impl Service {
             timeout: self.peer_timeout,
             is_cancelled: Arc::new(move || flag.load(Relaxed)),
         };
-        let Service { files, store, sent_bytes, .. } = self.clone();
-        let (transfer, service) = (Transfer { files, client, store, sent_bytes }, self.clone());
+        let Service { files, store, connections, sent_bytes, .. } = self.clone();
+        let (transfer, service) = (Transfer { files, client, connections, store, sent_bytes }, self.clone());
         if let Err(error) = start_thread("transfer", move || service.end(id, run(transfer))) {
             self.end(id, Err(TransferFailure::Unavailable(error.to_string())));
         }
@@ -126,10 +134,11 @@ impl Service {
         self.sent_bytes.load(Relaxed)
     }
 
-    /// Tells of the files on which the disk hangs or whose sync is late. Call it about once a second.
+    /// Tells of the files on which the disk hangs or whose sync is late, and closes old connections. Call it about once a second.
     pub fn tick(&self, now: Instant) {
         self.files.doubt_hung_files(now);
         self.files.announce_late_syncs(now);
+        self.connections.close_old(now);
     }
 
     /// Sets whether an executor that asks for room is told that none will come.

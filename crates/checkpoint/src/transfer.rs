@@ -15,9 +15,11 @@ use lockstep_store::bundle::{BundleReader, Source};
 use lockstep_store::{Pace, Store};
 
 use crate::coding::Striping;
-use crate::disk::{FileReader, Files, KeptFile};
+use crate::disk::{FileReader, Files, KeptFile, Reading};
 use crate::fetch::Fetcher;
 use crate::net::client::{FileClient, call_each};
+use crate::net::lasting::LastingConnections;
+use crate::placement::is_wide;
 use crate::watched_writer::WatchedWriter;
 
 /// A segment of a narrow code is sent to so many targets at once. More would take more of the link from the supersteps.
@@ -34,6 +36,7 @@ const QUICK_TRIES_TIME: Duration = Duration::from_secs(3);
 pub(crate) struct Transfer {
     pub files: Arc<Files>,
     pub client: FileClient,
+    pub connections: Arc<LastingConnections>,
     pub store: Store,
     /// All transfers of the worker add to this.
     pub sent_bytes: Arc<AtomicU64>,
@@ -50,10 +53,11 @@ impl Transfer {
         let mut targets = Vec::from_iter(&order.targets);
         targets.rotate_left(order.segment.rank.index() % order.targets.len().max(1));
         let send = |index: u8, address: &str| {
-            let mut link = self.client.connect(address)?;
-            if !link.begin_put(fragment_name(order, index), Some(segment_bytes))? {
+            let name = fragment_name(order, index);
+            let Some(mut link) = self.connections.begin_put(&self.client, address, name, segment_bytes)?
+            else {
                 return Ok(());
-            }
+            };
             let mut put = |bytes: &[u8]| self.send(&pace, bytes.len(), || link.put(bytes));
             match parity.get(&index) {
                 Some(file) => self.files.open(file.clone()).read(0..u64::MAX, put)?,
@@ -64,7 +68,12 @@ impl Transfer {
                     }
                 }
             }
-            link.end_put()
+            let stream = link.end_put()?;
+            // A narrow code needs few handshakes, and the many workers of one host must not hold more of its connections.
+            if is_wide(order.code) {
+                self.connections.keep(address, stream);
+            }
+            io::Result::Ok(())
         };
         let failures = call_each(targets, SENDERS, order.targets.len(), |(index, address)| {
             let error = send(*index, address).err()?;
@@ -95,7 +104,10 @@ impl Transfer {
         let mut writers = BTreeMap::new();
         for &(index, _) in order.targets.iter().filter(|(index, _)| *index >= order.code.data) {
             // A scan after a crash takes such a file for a sound fragment, which it is.
-            writers.insert(index, segment.watching(|| self.files.create(fragment_name(order, index)))?);
+            writers.insert(
+                index,
+                segment.watching(|| self.files.create(fragment_name(order, index), Reading::Soon))?,
+            );
         }
         if !writers.is_empty() {
             let mut reader = self.files.open(segment.clone());
@@ -107,7 +119,9 @@ impl Transfer {
                 })
             };
             striping.encode(read, |index, shard| {
-                writers.get_mut(&index).map_or(Ok(()), |it| segment.watching(|| it.write(shard)))
+                writers
+                    .get_mut(&index)
+                    .map_or(Ok(()), |it| segment.watching(|| it.write(shard).and_then(|()| it.pause())))
             })?;
         }
         let finished = writers
@@ -183,7 +197,7 @@ impl Transfer {
         pace: &Pace,
         mut read: impl FnMut(Range<u64>, &mut Vec<u8>) -> io::Result<()>,
     ) -> io::Result<KeptFile> {
-        let (mut writer, mut piece) = (self.files.create(name.into())?, Vec::new());
+        let (mut writer, mut piece) = (self.files.create(name.into(), Reading::Soon)?, Vec::new());
         for start in (0..bytes).step_by(PIECE_BYTES as usize) {
             let end = start.saturating_add(PIECE_BYTES).min(bytes);
             self.client.check()?;

@@ -8,9 +8,12 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use lockstep_protocol::Reached;
 use lockstep_store::Store;
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::pages::{seal, unseal};
@@ -38,6 +41,10 @@ pub struct Location {
 pub struct Directory {
     path: PathBuf,
     handle: File,
+    /// Whether a file has been created since the last sync of the directory began.
+    has_new_names: AtomicBool,
+    /// These files are empty, and wait to be used again. A scan deletes them, as it does any file that is cut short.
+    spares: Mutex<Vec<PathBuf>>,
 }
 
 impl Location {
@@ -104,14 +111,14 @@ impl Directory {
         if !is_own(fs::symlink_metadata(&path)?) {
             return Ok(None);
         }
-        let flags = rustix::fs::OFlags::DIRECTORY | rustix::fs::OFlags::NOFOLLOW;
+        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW;
         let handle = File::options().read(true).custom_flags(flags.bits() as i32).open(&path)?;
         if !is_own(handle.metadata()?) {
             return Ok(None);
         }
         handle.try_lock()?;
         fs::symlink_metadata(&path)?;
-        Ok(Some(Directory { path, handle }))
+        Ok(Some(Directory { path, handle, has_new_names: AtomicBool::new(false), spares: Mutex::default() }))
     }
 
     pub fn files(&self) -> io::Result<Vec<PathBuf>> {
@@ -121,8 +128,20 @@ impl Directory {
     /// Creates a file whose name begins with `stem`. No path is used twice, so a late deletion cannot hit a newer file.
     pub fn create_file(&self, stem: &str) -> io::Result<(PathBuf, File)> {
         let path = self.path.join(format!("{stem}.{:016x}.{EXTENSION}", fastrand::u64(..)));
-        let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
+        let spare = self.spares.lock().pop();
+        let is_reused = spare.is_some_and(|spare| fs::rename(spare, &path).is_ok());
+        let file = File::options().read(true).write(true).create_new(!is_reused).mode(0o600).open(&path)?;
+        self.has_new_names.store(true, SeqCst);
         Ok((path, file))
+    }
+
+    /// Empties a file in place of deleting it. An ext4 without a journal passes over every inode that was deleted in the last
+    /// minutes whenever it creates a file, so that the cost of many short-lived files grows with the square of their number.
+    pub fn recycle(&self, path: &Path) -> io::Result<()> {
+        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
+        File::options().write(true).custom_flags(flags.bits() as i32).open(path)?.set_len(0)?;
+        self.spares.lock().push(path.to_owned());
+        Ok(())
     }
 
     pub fn write_note(&self, reached: Reached) -> io::Result<()> {
@@ -142,15 +161,19 @@ impl Directory {
         postcard::from_bytes(unseal(&fs::read(self.path.join(NOTE)).ok()?, 0).ok()?).ok()
     }
 
-    /// Makes a file of this directory survive a loss of power.
+    /// Makes a file of this directory survive a loss of power. Only one thread may call this.
     pub fn sync(&self, file: &Path) -> io::Result<()> {
         File::open(file)?.sync_all()?;
-        self.handle.sync_all()
+        match self.has_new_names.swap(false, SeqCst) {
+            true => self.handle.sync_all().inspect_err(|_| self.has_new_names.store(true, SeqCst)),
+            false => Ok(()),
+        }
     }
 }
 
 impl Drop for Directory {
     fn drop(&mut self) {
+        self.spares.get_mut().iter().for_each(|spare| drop(fs::remove_file(spare)));
         fs::remove_file(self.path.join(NOTE)).ok();
         fs::remove_dir(&self.path).ok();
     }

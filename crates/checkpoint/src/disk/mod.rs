@@ -11,6 +11,7 @@ mod doubts;
 mod pages;
 mod scan;
 mod space;
+mod writer;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -28,7 +29,10 @@ use parking_lot::{Mutex, MutexGuard};
 pub use self::directory::Location;
 pub(crate) use self::pages::{PAGE_BYTES, Trailer};
 use self::space::{Blob, BlobWriter, Space};
+use self::writer::Buffers;
+pub(crate) use self::writer::{FileWriter, Reading};
 use crate::keeper::{DiskRoom, Event};
+use crate::placement::is_wide;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -43,6 +47,7 @@ type Index = BTreeMap<FileName, Arc<KeptFile>>;
 pub(crate) struct Files {
     space: Arc<Space>,
     index: Mutex<Index>,
+    buffers: Buffers,
     /// One thread syncs and deletes files, so that a hung disk holds up nobody who asks for that.
     tasks: Sender<Task>,
     /// The fragments that await their sync, each with the time at which that is late.
@@ -81,6 +86,7 @@ impl Files {
         let files = Arc::new(Files {
             space: space.clone(),
             index: Mutex::default(),
+            buffers: Buffers::default(),
             tasks,
             syncing: Mutex::default(),
             notes,
@@ -104,11 +110,12 @@ impl Files {
     }
 
     /// Starts a file, which nobody sees until it is given to [`Files::keep`].
-    pub fn create(self: &Arc<Self>, name: FileName) -> io::Result<FileWriter> {
+    pub fn create(self: &Arc<Self>, name: FileName, reading: Reading) -> io::Result<FileWriter> {
         let fragment = name.fragment.map_or(String::new(), |it| format!("-fragment{}", it.index));
-        let blob = BlobWriter::create(&self.space, &format!("{}{fragment}", name.segment));
+        let is_one_of_many = name.fragment.is_some_and(|it| is_wide(it.code));
+        let blob = BlobWriter::create(&self.space, &format!("{}{fragment}", name.segment), is_one_of_many);
         let blob = blob.inspect_err(|error| self.refuse(error))?;
-        Ok(FileWriter { files: self.clone(), name, blob, page: Vec::new(), pages: 0 })
+        Ok(FileWriter::new(self.clone(), name, reading, blob))
     }
 
     fn refuse(&self, error: &io::Error) {
@@ -198,6 +205,13 @@ impl Files {
     pub fn delete(&self, name: FileName) {
         let file = self.index.lock().remove(&name);
         self.let_go(file);
+        if self.is_empty() {
+            self.buffers.free_idle();
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.index.lock().is_empty()
     }
 
     /// A file in memory is freed at once, since the disk's thread may be stuck.
@@ -266,51 +280,6 @@ fn proves_loss(error: &io::Error) -> bool {
 /// Returns the endless pauses between the tries of a look at the disk.
 fn pauses() -> impl Iterator<Item = Duration> {
     std::iter::successors(Some(FIRST_PAUSE), |&pause| Some(LONGEST_PAUSE.min(pause * 5 / 4)))
-}
-
-/// Writes a file, and deletes it if dropped.
-pub(crate) struct FileWriter {
-    files: Arc<Files>,
-    name: FileName,
-    blob: BlobWriter,
-    page: Vec<u8>,
-    /// How many pages are complete.
-    pages: u64,
-}
-
-impl FileWriter {
-    pub fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        while !bytes.is_empty() {
-            let (first, rest) = bytes.split_at(bytes.len().min(PAGE_BYTES - self.page.len()));
-            self.page.reserve_exact(PAGE_BYTES + size_of::<u64>() - self.page.len());
-            self.page.extend_from_slice(first);
-            if self.page.len() == PAGE_BYTES {
-                self.end_page()?;
-            }
-            bytes = rest;
-        }
-        Ok(())
-    }
-
-    fn end_page(&mut self) -> io::Result<()> {
-        pages::seal_page(&mut self.page, self.name, self.pages);
-        self.blob.append(&self.page).inspect_err(|error| self.files.refuse(error))?;
-        self.page.clear();
-        self.pages += 1;
-        Ok(())
-    }
-
-    /// `segment_bytes` must be given for a fragment.
-    pub fn finish(mut self, segment_bytes: Option<u64>) -> io::Result<KeptFile> {
-        let content_bytes = self.pages * PAGE_BYTES as u64 + self.page.len() as u64;
-        if !self.page.is_empty() {
-            self.end_page()?;
-        }
-        let segment_bytes = segment_bytes.unwrap_or(content_bytes);
-        let trailer = Trailer { name: self.name, content_bytes, segment_bytes };
-        self.blob.append(&trailer.encode()).inspect_err(|error| self.files.refuse(error))?;
-        Ok(KeptFile::new(trailer, self.blob.finish()))
-    }
 }
 
 pub(crate) struct FileReader {

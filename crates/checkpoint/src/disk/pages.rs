@@ -63,9 +63,10 @@ impl Trailer {
     }
 }
 
-/// Turns a page's content into the page as it is stored.
-pub fn seal_page(content: &mut Vec<u8>, name: FileName, page: u64) {
-    seal(content, page_seed(name, page));
+/// Turns the last so many bytes, which are a page's content, into the page as it is stored.
+pub fn seal_page(bytes: &mut Vec<u8>, content_bytes: usize, name: FileName, page: u64) {
+    let content = &bytes[bytes.len() - content_bytes..];
+    bytes.extend(xxh3_64_with_seed(content, page_seed(name, page)).to_le_bytes());
 }
 
 fn page_seed(name: FileName, page: u64) -> u64 {

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use lockstep_protocol::{Reached, ScratchDisk};
 use parking_lot::Mutex;
-use rustix::fs::{MemfdFlags, fstatvfs, memfd_create, statvfs};
+use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, fstatvfs, memfd_create, statvfs};
 
 use super::directory::{Directory, Location};
 
@@ -24,6 +24,9 @@ const SLOWEST_BYTES_PER_SECOND: f64 = 20e6;
 
 /// A growing file looks at the free space each time that it passes a multiple of this.
 const QUOTA_STEP_BYTES: u64 = 4 << 20;
+
+/// A write that bypasses the page cache has an address, an offset and a length that are multiples of this.
+pub const BLOCK_BYTES: usize = 4 << 10;
 
 pub fn call_timeout(bytes: u64) -> Duration {
     CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND)
@@ -47,6 +50,8 @@ pub struct Blob {
     space: Arc<Space>,
     bytes: u64,
     place: Place,
+    /// Whether it is one of so many files that it is [recycled](Directory::recycle).
+    is_recycled: bool,
 }
 
 enum Place {
@@ -83,7 +88,7 @@ impl Space {
     pub fn adopt(self: &Arc<Self>, directory: &Arc<Directory>, path: PathBuf, bytes: u64) -> Blob {
         *self.directory.lock() = Arc::downgrade(directory);
         self.disk_bytes.fetch_add(bytes, Relaxed);
-        Blob { space: self.clone(), bytes, place: Place::Disk(directory.clone(), path) }
+        Blob { space: self.clone(), bytes, place: Place::Disk(directory.clone(), path), is_recycled: false }
     }
 
     /// A worker that keeps no file has no directory, and notes nothing.
@@ -171,8 +176,12 @@ impl Blob {
 
 impl Drop for Blob {
     fn drop(&mut self) {
-        if let Place::Disk(_, path) = &self.place {
-            self.space.call(self.bytes, || fs::remove_file(path)).ok();
+        if let Place::Disk(directory, path) = &self.place {
+            self.space.call(self.bytes, || {
+                if !self.is_recycled || directory.recycle(path).is_err() {
+                    fs::remove_file(path).ok();
+                }
+            });
         }
         self.used().fetch_sub(self.bytes, Relaxed);
     }
@@ -187,10 +196,10 @@ pub struct BlobWriter {
 }
 
 impl BlobWriter {
-    pub fn create(space: &Arc<Space>, stem: &str) -> io::Result<BlobWriter> {
+    pub fn create(space: &Arc<Space>, stem: &str, is_recycled: bool) -> io::Result<BlobWriter> {
         match space.create_on_disk(stem) {
             Ok((place, file)) => Ok(BlobWriter {
-                blob: Blob { space: space.clone(), bytes: 0, place },
+                blob: Blob { space: space.clone(), bytes: 0, place, is_recycled },
                 file,
                 disk_failure: None,
             }),
@@ -200,13 +209,25 @@ impl BlobWriter {
 
     fn in_memory(space: &Arc<Space>, disk_failure: io::Error) -> io::Result<BlobWriter> {
         let file = Arc::new(File::from(memfd_create("lockstep-checkpoint", MemfdFlags::CLOEXEC)?));
-        let blob = Blob { space: space.clone(), bytes: 0, place: Place::Memory(file.clone()) };
+        let blob =
+            Blob { space: space.clone(), bytes: 0, place: Place::Memory(file.clone()), is_recycled: false };
         Ok(BlobWriter { blob, file, disk_failure: Some(disk_failure) })
     }
 
-    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+    pub fn bytes(&self) -> u64 {
+        self.blob.bytes
+    }
+
+    /// Only a file that will be synced anyway `bypasses_cache`.
+    pub fn append(&mut self, bytes: &[u8], bypasses_cache: bool) -> io::Result<()> {
         let (start, space) = (self.blob.bytes, self.blob.space.clone());
-        let write = || space.call(0, || self.file.write_all_at(bytes, start));
+        let bypasses_cache = bypasses_cache && self.blob.outlives_process();
+        let write = || {
+            space.call(0, || {
+                let written = if bypasses_cache { write_directly(&self.file, bytes, start)? } else { 0 };
+                self.file.write_all_at(&bytes[written..], start + written as u64)
+            })
+        };
         let Err(error) = self.blob.grow(&self.file, bytes.len() as u64).and_then(|()| write()) else {
             return Ok(());
         };
@@ -217,7 +238,7 @@ impl BlobWriter {
         let (mut from, mut to) = (&*on_disk.file, &*self.file);
         let copy = || from.rewind().and_then(|()| io::copy(&mut from.take(start), &mut to));
         match self.blob.grow(&self.file, start).and_then(|()| space.call(start, copy)) {
-            Ok(copied) if copied == start => self.append(bytes),
+            Ok(copied) if copied == start => self.append(bytes, false),
             _ => Err(self.refusal()),
         }
     }
@@ -233,4 +254,16 @@ impl BlobWriter {
     pub fn finish(self) -> Blob {
         self.blob
     }
+}
+
+/// Writes the first whole blocks past the page cache, and returns how many bytes that were. It writes none if they are not aligned,
+/// or the file system refuses. A failure of the disk shows again when the rest is written, or when the file is synced.
+fn write_directly(file: &File, bytes: &[u8], start: u64) -> io::Result<usize> {
+    let is_aligned = (bytes.as_ptr().addr() | start as usize).is_multiple_of(BLOCK_BYTES);
+    if !is_aligned || fcntl_setfl(file, OFlags::DIRECT).is_err() {
+        return Ok(0);
+    }
+    let written = file.write_at(&bytes[..bytes.len() / BLOCK_BYTES * BLOCK_BYTES], start).unwrap_or(0);
+    fcntl_setfl(file, OFlags::empty())?;
+    Ok(written)
 }

@@ -11,9 +11,11 @@ use lockstep_protocol::{FileName, channel};
 use lockstep_security::{Handshake, Identity, Stream};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::sockopt::set_tcp_cork;
 
 use super::{
-    FileReply, FileRequest, STREAM_BUFFER_BYTES, end_chunks, nonsense, receive, receive_chunks, send_chunks,
+    FileReply, FileRequest, IDLE_BUFFER_BYTES, STREAM_BUFFER_BYTES, end_chunks, nonsense, receive,
+    receive_chunks, send_chunks,
 };
 
 /// A wait looks this often whether it has been cancelled.
@@ -99,7 +101,12 @@ impl FileClient {
         let stream = handshake.complete(self.timeout)?.ask_for_files(&self.name, self.timeout)?;
         socket.set_read_timeout(Some(CANCEL_CHECK))?;
         socket.set_write_timeout(Some(CANCEL_CHECK))?;
-        Ok(Link { stream: stream.with_buffers(STREAM_BUFFER_BYTES), client: self.clone() })
+        Ok(self.link_on(stream))
+    }
+
+    /// The `stream` is new, or comes from [`Link::end_put`].
+    pub(super) fn link_on(&self, stream: Stream) -> Link {
+        Link { stream: stream.with_buffers(STREAM_BUFFER_BYTES), client: self.clone() }
     }
 }
 
@@ -135,16 +142,22 @@ impl Link {
     /// Returns false if the worker has the file already. Otherwise [`Link::put`] and [`Link::end_put`] follow.
     pub fn begin_put(&mut self, name: FileName, segment_bytes: Option<u64>) -> io::Result<bool> {
         channel::send(&mut *self, &FileRequest::Put(name, segment_bytes))?;
-        self.await_put_reply().map(|is_kept| !is_kept)
+        let is_wanted = !self.await_put_reply()?;
+        // Chunks then fill whole packets, however large the network's are.
+        set_tcp_cork(self.stream.socket(), is_wanted)?;
+        Ok(is_wanted)
     }
 
     pub fn put(&mut self, bytes: &[u8]) -> io::Result<()> {
         send_chunks(self, bytes)
     }
 
-    pub fn end_put(mut self) -> io::Result<()> {
+    /// Returns the stream, which then holds little memory and can carry another file.
+    pub fn end_put(mut self) -> io::Result<Stream> {
+        self.stream.resize_buffers(IDLE_BUFFER_BYTES);
         end_chunks(&mut self)?;
-        self.await_put_reply()?.then_some(()).ok_or_else(|| nonsense("it did not confirm the file"))
+        set_tcp_cork(self.stream.socket(), false)?;
+        self.await_put_reply()?.then_some(self.stream).ok_or_else(|| nonsense("it did not confirm the file"))
     }
 
     /// Returns whether the worker has the file.

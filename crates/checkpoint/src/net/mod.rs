@@ -11,11 +11,13 @@
 //! that is cut off never passes for a whole one. Streams are encrypted, so chunks need no checksums.
 
 pub(crate) mod client;
+pub(crate) mod lasting;
 pub(crate) mod pool;
 pub(crate) mod server;
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::ops::Range;
+use std::time::Duration;
 
 use lockstep_protocol::{FileName, channel};
 use serde::de::DeserializeOwned;
@@ -25,6 +27,13 @@ use crate::disk::PAGE_BYTES;
 
 /// An encrypted stream holds about this much in each direction.
 const STREAM_BUFFER_BYTES: usize = PAGE_BYTES + 1024;
+
+/// Between two files it holds this much, which is enough for requests and replies.
+const IDLE_BUFFER_BYTES: usize = 1 << 10;
+
+/// A worker hangs up on a caller that is silent for this long. Callers give a request up much sooner, so this only frees the
+/// buffers and the file of one that is gone.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 

@@ -18,8 +18,8 @@ use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 
-use super::STREAM_BUFFER_BYTES;
 use super::server::Session;
+use super::{IDLE_BUFFER_BYTES, SILENCE_TIMEOUT, STREAM_BUFFER_BYTES};
 
 const MOST_TURNS_AT_ONCE: usize = 4;
 const STEPS_IN_A_TURN: usize = 16;
@@ -28,9 +28,6 @@ const STUCK_AFTER: Duration = Duration::from_millis(500);
 /// Callers beyond this number are hung up on. After a loss, every member of a job may read from one worker at once, and their
 /// workers too.
 const MOST_CONNECTIONS: usize = 4096;
-
-/// Callers give a request up much sooner. This only frees the buffers and the file of one that is gone.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A thread that has had no turn for this long ends, unless it is the last.
 const TICK: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
@@ -63,7 +60,6 @@ impl Pool {
     }
 
     pub fn admit(self: &Arc<Self>, stream: Stream, session: Session) -> io::Result<()> {
-        let stream = stream.with_buffers(STREAM_BUFFER_BYTES);
         stream.socket().set_nonblocking(true)?;
         let mut state = self.state.lock();
         if state.waiting.len() + state.turns.len() >= MOST_CONNECTIONS {
@@ -153,7 +149,11 @@ impl Connection {
     /// Returns what its next turn waits for.
     fn take_turn(&mut self) -> io::Result<EventFlags> {
         let Connection { stream, session } = self;
-        match (0..STEPS_IN_A_TURN).try_for_each(|_| session.step(&*stream)) {
+        let step = |_| {
+            stream.resize_buffers(if session.is_idle() { IDLE_BUFFER_BYTES } else { STREAM_BUFFER_BYTES });
+            session.step(&*stream)
+        };
+        match (0..STEPS_IN_A_TURN).try_for_each(step) {
             // It may have more in its buffers, or more to send.
             Ok(()) => Ok(EventFlags::IN | EventFlags::OUT),
             Err(error) if !matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lockstep_protocol::{FileName, channel};
 
 use super::{FileReply, FileRequest, LENGTH_BYTES, end_chunks, nonsense, receive, send_chunks};
-use crate::disk::{FileReader, FileWriter, Files, PAGE_BYTES};
+use crate::disk::{FileReader, FileWriter, Files, PAGE_BYTES, Reading};
 use crate::keeper::Event;
 
 pub(crate) struct Session {
@@ -51,6 +51,11 @@ impl Session {
     /// Whether the next step must send something before it reads.
     pub fn is_sending(&self) -> bool {
         self.is_sending
+    }
+
+    /// Whether it waits for a request.
+    pub fn is_idle(&self) -> bool {
+        matches!(self.task, Task::None) && !self.is_sending
     }
 
     /// Moves one request or one page. After [`ErrorKind::WouldBlock`], the next call goes on where this one stopped. Any other
@@ -122,7 +127,7 @@ impl Session {
             FileRequest::Put(name, _) if self.files.get(name).is_some() => {
                 self.reply(&FileReply::Kept, Task::None)
             }
-            FileRequest::Put(name, segment_bytes) => match self.files.create(name) {
+            FileRequest::Put(name, segment_bytes) => match self.files.create(name, reading_of(name)) {
                 Ok(writer) => {
                     self.reply(&FileReply::Ready, Task::Put { name, segment_bytes, writer: Ok(writer) })
                 }
@@ -148,6 +153,7 @@ impl Session {
         segment_bytes: Option<u64>,
         writer: io::Result<FileWriter>,
     ) -> Task {
+        self.incoming = Vec::new();
         match writer.and_then(|writer| writer.finish(name.fragment.and(segment_bytes))) {
             Ok(file) => {
                 self.files.keep(file);
@@ -164,6 +170,10 @@ impl Session {
         }
         self.reply(&FileReply::Refused(error.to_string()), Task::None)
     }
+}
+
+fn reading_of(name: FileName) -> Reading {
+    if name.fragment.is_some() { Reading::AfterALoss } else { Reading::Soon }
 }
 
 /// A call that moves nothing has met the end of the stream.

@@ -5,6 +5,7 @@ mod connections;
 mod disks;
 mod keeper;
 mod transfers;
+mod wide_codes;
 mod workers;
 
 use lockstep_protocol::{Attempt, CheckpointName, CoordinatorId, JobKey};
