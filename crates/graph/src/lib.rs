@@ -14,6 +14,7 @@ mod route;
 pub use alone::Alone;
 pub use compact::ascending::Ascending;
 pub use compact::bytes;
+pub use compact::deal::{bits_of, deal};
 pub use compact::numbering::Numbering;
 pub use compact::packed::{ListPlace, Packed};
 pub use compact::radix_sort::sort_by_key as radix_sort_by_key;

@@ -3,17 +3,23 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use lockstep_graph::{bits_of, deal};
 use lockstep_protocol::PartitionId;
+use multiversion::multiversion;
 
-use crate::frames::{Lane, Tape};
-use crate::{Error, PageKind, Result};
+use crate::frames::{LANES, Lane, Tape};
+use crate::{Error, PageKind, Result, bits};
+
+/// So many references are looked up at a time, and then dealt out to the lanes.
+const CHUNK: usize = 512;
 
 /// For each of a member's runs of mirrors, this has a bit for each mirror that leads to a sink.
 pub(crate) type Masks = BTreeMap<(PartitionId, Tape), Vec<u64>>;
 
 /// Returns the mask for a `run` of so many `mirrors`, which a peer must have sent.
 pub(crate) fn mask_of(masks: &Masks, run: (PartitionId, Tape), mirrors: usize) -> Result<&[u64]> {
-    let mask = masks.get(&run).filter(|mask| mask.len() == mirrors.div_ceil(64));
+    let has_strays = |mask: &[u64]| mask.get(mirrors / 64).is_some_and(|last| last >> (mirrors % 64) != 0);
+    let mask = masks.get(&run).filter(|mask| mask.len() == mirrors.div_ceil(64) && !has_strays(mask));
     mask.map(Vec::as_slice).ok_or_else(Error::malformed_frame)
 }
 
@@ -22,36 +28,158 @@ pub(crate) fn page_kind(lane: Lane) -> PageKind {
     if lane == Lane::Sinks { PageKind::SinkTape } else { PageKind::Tape }
 }
 
-/// Divides some mirrors between the lanes, and keeps their order within each.
+/// Divides some *places*, which are mirrors or vertices, between the lanes, and keeps their order within each.
 pub(crate) struct Division {
-    /// For each mirror, and for the end, this counts the earlier mirrors that lead to sinks.
-    sinks_before: Vec<u32>,
+    /// These cover the places and their end.
+    words: Vec<Word>,
+    places: usize,
+    /// Mirrors are numbered anew in each lane, but vertices keep their numbers.
+    renumbers: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Word {
+    /// This has a bit for each of 64 places, which says whether it is a sink or leads to one.
+    sinks: u64,
+    sinks_before: usize,
+}
+
+/// What has become of some references to places. Its buffers are reused.
+#[derive(Clone, Default)]
+pub(crate) struct Divided {
+    pub leads_to_sink: Vec<bool>,
+    /// For each lane, these are the low 16 bits of its references.
+    pub lows: [Vec<u16>; 2],
+}
+
+/// So many references follow each other in a lane, and have the same bits above their lowest 16.
+#[derive(Clone, Copy)]
+pub(crate) struct Stretch {
+    pub high: usize,
+    pub len: usize,
+}
+
+impl Stretch {
+    /// Returns those of some ascending `places`.
+    pub fn all_of(mut places: &[u32]) -> impl Iterator<Item = Stretch> {
+        std::iter::from_fn(move || {
+            let (high, last_high) = (places.first()? >> 16, places.last()? >> 16);
+            let len =
+                if high == last_high { places.len() } else { places.partition_point(|it| it >> 16 == high) };
+            places = &places[len..];
+            Some(Stretch { high: high as usize, len })
+        })
+    }
 }
 
 impl Division {
-    pub fn new(leads_to_sink: impl IntoIterator<Item = bool>) -> Division {
-        let mut sinks = 0;
-        let after = leads_to_sink.into_iter().map(|is_sink| {
-            sinks += u32::from(is_sink);
-            sinks
-        });
-        Division { sinks_before: std::iter::once(0).chain(after).collect() }
+    /// `sinks` has a bit for each of the `mirrors`.
+    pub fn of_mirrors(sinks: &[u64], mirrors: usize) -> Division {
+        let mut count = 0;
+        let word = |&sinks: &u64| {
+            count += sinks.count_ones() as usize;
+            Word { sinks, sinks_before: count - sinks.count_ones() as usize }
+        };
+        Division { words: sinks.iter().chain(&[0]).map(word).collect(), places: mirrors, renumbers: true }
     }
 
-    /// Returns whether the `mirror` leads to a sink, and its number in its lane.
-    #[inline]
-    pub fn place_of(&self, mirror: usize) -> (bool, u32) {
-        let (after, before) = (self.sinks_before[mirror + 1], self.sinks_before[mirror]);
-        (after != before, std::hint::select_unpredictable(after != before, before, mirror as u32 - before))
+    pub fn of_vertices(sinks: &[u64], vertices: usize) -> Division {
+        Division { renumbers: false, ..Division::of_mirrors(sinks, vertices) }
+    }
+
+    /// Returns the number that a `place` would have in the `lane`.
+    fn number_in(&self, lane: Lane, place: usize) -> usize {
+        let sinks = self.words[place / 64].sinks_before(place);
+        match (self.renumbers, lane) {
+            (false, _) => place,
+            (true, Lane::Main) => place - sinks,
+            (true, Lane::Sinks) => sinks,
+        }
     }
 
     /// Returns the numbers of those of the `mirrors` that are in the `lane`.
     pub fn range_in(&self, lane: Lane, mirrors: &Range<usize>) -> Range<usize> {
-        let [start, end] = [mirrors.start, mirrors.end].map(|mirror| self.sinks_before[mirror] as usize);
-        if lane == Lane::Sinks { start..end } else { mirrors.start - start..mirrors.end - end }
+        self.number_in(lane, mirrors.start)..self.number_in(lane, mirrors.end)
     }
 
     pub fn len_of(&self, lane: Lane) -> usize {
-        self.range_in(lane, &(0..self.sinks_before.len() - 1)).end
+        self.number_in(lane, self.places)
     }
+
+    /// Divides the ascending places that have these `lows` and these `high` bits, and appends them to what has been `divided`.
+    /// In each lane their new numbers make up two stretches, which may be empty.
+    pub fn divide(&self, high: usize, lows: &[u16], divided: &mut Divided) -> [[Stretch; 2]; 2] {
+        let (starts, words) = (divided.lows.each_ref().map(Vec::len), &self.words[(high << 16) / 64..]);
+        match self.renumbers {
+            true => divide_mirrors(words, lows, divided),
+            false => divide_vertices(words, lows, divided),
+        }
+        LANES.map(|lane| {
+            let (first, lows) = (self.number_in(lane, high << 16), &divided.lows[lane as usize]);
+            let lows = &lows[starts[lane as usize]..];
+            let is_before_wrap = |&low: &u16| low >= first as u16;
+            let len = match lows.last() {
+                Some(last) if !is_before_wrap(last) => lows.partition_point(is_before_wrap),
+                _ => lows.len(),
+            };
+            [Stretch { high: first >> 16, len }, Stretch { high: (first >> 16) + 1, len: lows.len() - len }]
+        })
+    }
+}
+
+impl Word {
+    #[inline(always)]
+    fn sinks_before(self, place: usize) -> usize {
+        self.sinks_before + (self.sinks & ((1 << (place % 64)) - 1)).count_ones() as usize
+    }
+}
+
+impl Divided {
+    pub fn clear(&mut self) {
+        self.leads_to_sink.clear();
+        self.lows.iter_mut().for_each(Vec::clear);
+    }
+
+    /// `new_low` returns what a reference becomes in its lane.
+    #[inline(always)]
+    fn extend(&mut self, words: &[Word], lows: &[u16], new_low: impl Fn(Word, u16, bool) -> u16) {
+        let (mut leads_to_sink, mut new_lows) = ([false; CHUNK], [0; CHUNK]);
+        for lows in lows.chunks(CHUNK) {
+            for ((&low, leads_to_sink), new) in lows.iter().zip(&mut leads_to_sink).zip(&mut new_lows) {
+                let word = words[usize::from(low / 64)];
+                *leads_to_sink = word.sinks >> (low % 64) & 1 == 1;
+                *new = new_low(word, low, *leads_to_sink);
+            }
+            self.leads_to_sink.extend_from_slice(&leads_to_sink[..lows.len()]);
+            deal(&new_lows[..lows.len()], &leads_to_sink[..lows.len()], &mut self.lows);
+        }
+    }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn divide_mirrors(words: &[Word], lows: &[u16], divided: &mut Divided) {
+    divided.extend(words, lows, |word, low, is_sink| {
+        let sinks = word.sinks_before(low.into()) as u16;
+        std::hint::select_unpredictable(is_sink, sinks, low.wrapping_sub(sinks))
+    });
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn divide_vertices(words: &[Word], lows: &[u16], divided: &mut Divided) {
+    divided.extend(words, lows, |_, low, _| low);
+}
+
+/// Packs the `flags` into words.
+pub(crate) fn mask_from(flags: &[bool]) -> Vec<u64> {
+    let word =
+        |flags: &[bool; 64]| u64::from_le_bytes(std::array::from_fn(|nth| bits_of(flags.as_chunks().0[nth])));
+    let (whole, rest) = flags.as_chunks();
+    let last = (!rest.is_empty()).then(|| word(&std::array::from_fn(|nth| rest.get(nth) == Some(&true))));
+    whole.iter().map(word).chain(last).collect()
+}
+
+/// Appends to `flags` the bit of each place that has one of these `lows`, counted from the first of the `words`.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+pub(crate) fn look_up(words: &[u64], lows: &[u16], flags: &mut Vec<bool>) {
+    flags.extend(lows.iter().map(|&low| bits::contains(words, low.into())));
 }

@@ -13,11 +13,11 @@ use lockstep_program::{Combiner, Datum, Program};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
-use super::lane::page_kind;
+use super::lane::{Divided, Division, Stretch, look_up, mask_from, page_kind};
 use crate::bits::Set;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_past};
 use crate::coding::{Decoder, History, open_body};
-use crate::frames::{self, Lane, MessageBatch, Tape};
+use crate::frames::{self, LANES, Lane, MessageBatch, Tape};
 use crate::{Error, Page, PageBuffer, PageKind, Pager, Reservation, Result};
 
 /// A group has at least this many mirrors, so that its page is worth a read.
@@ -45,6 +45,9 @@ impl From<Rank> for Origin {
     }
 }
 
+/// For some runs, this has their origin and a bit for each of their mirrors.
+pub(crate) type RunMasks = Vec<(Origin, Vec<u64>)>;
+
 /// The ids that members' mirrors in one partition stand for, as they come in while a plan is made.
 #[derive(Default)]
 pub(crate) struct MirrorLists(Vec<MirrorList>);
@@ -53,8 +56,9 @@ struct MirrorList {
     from: Origin,
     turn: u64,
     len: usize,
-    /// This holds an [`Ascending`].
+    /// This holds an [`Ascending`] from the byte `start` on.
     ids: Page,
+    start: usize,
 }
 
 /// What the mirrors of each member stand for.
@@ -120,10 +124,15 @@ pub(crate) fn turn_of(routes: &Routes, from: Rank, own: Rank) -> u64 {
 
 impl MirrorLists {
     /// `coded` is an [`Ascending`] of so many ids.
-    pub fn push(&mut self, from: impl Into<Origin>, turn: u64, len: usize, coded: Page) {
-        let from = from.into();
+    #[cfg(test)]
+    pub fn push(&mut self, from: Rank, turn: u64, len: usize, coded: Page) {
+        self.push_part(from.into(), turn, len, (coded, 0));
+    }
+
+    /// The page has an [`Ascending`] of so many ids from the byte `start` on.
+    pub fn push_part(&mut self, from: Origin, turn: u64, len: usize, (ids, start): (Page, usize)) {
         let place = self.0.partition_point(|list| (list.turn, list.from) <= (turn, from));
-        self.0.insert(place, MirrorList { from, turn, len, ids: coded });
+        self.0.insert(place, MirrorList { from, turn, len, ids, start });
     }
 
     pub fn ids(&self) -> usize {
@@ -174,7 +183,9 @@ pub(crate) fn seek<T: Copy + Ord>(items: &[T], mut start: usize, wanted: T) -> u
 
 impl MirrorList {
     fn append_to(&self, ids: &mut Vec<u64>, buffer: &mut PageBuffer) -> Result<()> {
-        Ascending::borrow(&mut self.ids.read(buffer)?).expect("it was checked when it came").append_to(ids);
+        Ascending::borrow(&mut &self.ids.read(buffer)?[self.start..])
+            .expect("it was checked when it came")
+            .append_to(ids);
         Ok(())
     }
 }
@@ -193,34 +204,31 @@ impl ReceiveMaps {
         pager: &Arc<Pager>,
         lane: Lane,
     ) -> Result<ReceiveMaps> {
-        let (mut groups, mut receive_maps, mut end, mut last_place) = (Vec::new(), Vec::new(), 0, 0);
-        for (nth, &(from, len)) in runs.iter().enumerate() {
-            end += len;
-            let own = &places[end - len..end];
-            let highs = 0..own.last().map_or(0, |last| (last >> 16) + 1);
-            let ends = highs.map(|high| own.partition_point(|place| place >> 16 <= high) as u32).collect();
-            receive_maps.push(ReceiveMap { from, mirrors: end - len..end, ends, history: Mutex::default() });
-            last_place = own.last().map_or(0, |&place| place as usize).max(last_place);
-            if end >= LEAST_GROUP_MIRRORS.max(last_place / PLACES_A_GROUP_MIRROR) || nth + 1 == runs.len() {
-                let own = places.split_off(..std::mem::take(&mut end)).expect("each mirror has a place");
-                let places = pager.keep(page_kind(lane), Vec::from_iter(own.iter().map(|&it| it as u16)))?;
-                groups.push(Group { receive_maps: std::mem::take(&mut receive_maps), places });
-            }
+        let mut writer = Writer::new(pager, lane);
+        for &(from, len) in runs {
+            writer.push_places(from, places.split_off(..len).expect("each mirror has a place"))?;
         }
-        Ok(ReceiveMaps { groups })
+        writer.finish()
     }
 
     /// Hands each receive map's sender and places to `visit`.
     pub fn visit(&self, mut visit: impl FnMut(Origin, &[u32])) -> Result<()> {
-        let (mut buffer, mut places) = (PageBuffer::default(), Vec::new());
+        let mut places = Vec::new();
+        self.visit_lows(|receive_map, lows| {
+            places.clear();
+            receive_map.places(lows).for_each(|run| places.extend(run));
+            visit(receive_map.from, &places);
+            Ok(())
+        })
+    }
+
+    /// Hands each receive map to `visit`, with the low bits of its group's places.
+    fn visit_lows(&self, mut visit: impl FnMut(&ReceiveMap, &[u16]) -> Result<()>) -> Result<()> {
+        let mut buffer = PageBuffer::default();
         self.groups.iter().for_each(|group| _ = group.places.read_ahead());
         for group in &self.groups {
-            let lows: &[u16] = group.places.read_as(&mut buffer)?;
-            for receive_map in &group.receive_maps {
-                places.clear();
-                receive_map.places(lows).for_each(|run| places.extend(run));
-                visit(receive_map.from, &places);
-            }
+            let lows = group.places.read_as(&mut buffer)?;
+            group.receive_maps.iter().try_for_each(|receive_map| visit(receive_map, lows))?;
         }
         Ok(())
     }
@@ -242,31 +250,44 @@ impl ReceiveMaps {
         self.groups.iter_mut().flat_map(|group| &mut group.receive_maps)
     }
 
-    /// Returns the receive maps of each lane. `lane_of` says whether a place stands for a sink, and what it becomes in its lane.
-    pub fn divide(
-        &self,
-        lane_of: impl Fn(u32) -> (bool, u32),
-        pager: &Arc<Pager>,
-    ) -> Result<[ReceiveMaps; 2]> {
-        let mirrors = self.mirrors().map(|(_, mirrors)| mirrors).sum();
-        let (mut places, mut runs, mut ends) =
-            ([vec![0; mirrors], vec![0; mirrors]], [Vec::new(), Vec::new()], [0; 2]);
-        self.visit(|from, old_places| {
-            let ([main, to_sinks], [mut others, mut sinks]) = (&mut places, ends);
-            for (is_sink, place) in old_places.iter().map(|&place| lane_of(place)) {
-                (main[others], to_sinks[sinks]) = (place, place);
-                (others, sinks) = (others + usize::from(!is_sink), sinks + usize::from(is_sink));
-            }
-            for ((runs, end), new_end) in runs.iter_mut().zip(&mut ends).zip([others, sinks]) {
-                let len = new_end - std::mem::replace(end, new_end);
-                runs.extend((len > 0).then_some((from, len)));
-            }
+    /// Returns the origin of each run, with a bit for each of its mirrors that says whether its place is among these `places`.
+    pub fn masks(&self, places: &[u64]) -> Result<RunMasks> {
+        let (mut masks, mut flags) = (Vec::new(), Vec::new());
+        self.visit_lows(|receive_map, lows| {
+            flags.clear();
+            receive_map
+                .stretches(lows)
+                .for_each(|(high, lows)| look_up(&places[(high << 16) / 64..], lows, &mut flags));
+            masks.push((receive_map.from, mask_from(&flags)));
+            Ok(())
         })?;
-        let of = |lane: Lane| {
-            let nth = lane as usize;
-            ReceiveMaps::of_runs(&runs[nth], &places[nth][..ends[nth]], pager, lane)
-        };
-        Ok([of(Lane::Main)?, of(Lane::Sinks)?])
+        Ok(masks)
+    }
+
+    /// Returns the receive maps of each lane, and the [masks](Self::masks) of the places that are sinks or lead to them.
+    pub fn divide(&self, division: &Division, pager: &Arc<Pager>) -> Result<([ReceiveMaps; 2], RunMasks)> {
+        let (mut writers, mut masks) = (LANES.map(|lane| Writer::new(pager, lane)), Vec::new());
+        let (mut divided, mut stretches) = (Divided::default(), Vec::new());
+        self.visit_lows(|receive_map, lows| {
+            divided.clear();
+            stretches.clear();
+            stretches.extend(
+                receive_map.stretches(lows).map(|(high, lows)| division.divide(high, lows, &mut divided)),
+            );
+            masks.push((receive_map.from, mask_from(&divided.leads_to_sink)));
+            for (lane, (writer, lows)) in writers.iter_mut().zip(&divided.lows).enumerate() {
+                if !lows.is_empty() {
+                    writer.push(
+                        receive_map.from,
+                        stretches.iter().flat_map(|it| it[lane]),
+                        lows.iter().copied(),
+                    )?;
+                }
+            }
+            Ok(())
+        })?;
+        let [main, to_sinks] = writers;
+        Ok(([main.finish()?, to_sinks.finish()?], masks))
     }
 
     /// Returns the pages that folding the `batches` reads.
@@ -398,11 +419,74 @@ impl Group {
 impl ReceiveMap {
     /// Returns its places in runs, given the `lows` of its group.
     fn places(&self, lows: &[u16]) -> impl Iterator<Item = impl Iterator<Item = u32>> {
+        self.stretches(lows)
+            .map(|(high, lows)| lows.iter().map(move |&low| (high as u32) << 16 | u32::from(low)))
+    }
+
+    /// As [`Self::places`], with the high bits of each run apart from its low ones. None is empty.
+    fn stretches<'a>(&self, lows: &'a [u16]) -> impl Iterator<Item = (usize, &'a [u16])> {
         let (lows, mut start) = (&lows[self.mirrors.clone()], 0);
-        (0..).zip(&self.ends).map(move |(high, &end): (u32, _)| {
-            let lows = &lows[std::mem::replace(&mut start, end as usize)..end as usize];
-            lows.iter().map(move |&low| high << 16 | u32::from(low))
-        })
+        let stretch = move |&end: &u32| &lows[std::mem::replace(&mut start, end as usize)..end as usize];
+        self.ends.iter().map(stretch).enumerate().filter(|(_, lows)| !lows.is_empty())
+    }
+}
+
+/// Puts runs together in groups.
+struct Writer<'a> {
+    pager: &'a Arc<Pager>,
+    lane: Lane,
+    groups: Vec<Group>,
+    /// These two are of the group that is still open.
+    receive_maps: Vec<ReceiveMap>,
+    lows: Vec<u16>,
+    last_place: usize,
+}
+
+impl<'a> Writer<'a> {
+    fn new(pager: &'a Arc<Pager>, lane: Lane) -> Writer<'a> {
+        Writer { pager, lane, groups: Vec::new(), receive_maps: Vec::new(), lows: Vec::new(), last_place: 0 }
+    }
+
+    fn push_places(&mut self, from: Origin, places: &[u32]) -> Result<()> {
+        self.push(from, Stretch::all_of(places), places.iter().map(|&place| place as u16))
+    }
+
+    fn push(
+        &mut self,
+        from: Origin,
+        stretches: impl Iterator<Item = Stretch>,
+        lows: impl Iterator<Item = u16>,
+    ) -> Result<()> {
+        let (start, mut ends, mut end) = (self.lows.len(), Vec::new(), 0);
+        self.lows.extend(lows);
+        for Stretch { high, len } in stretches.filter(|it| it.len > 0) {
+            ends.resize(high + 1, end);
+            end += len as u32;
+            ends[high] = end;
+        }
+        if let Some(&low) = self.lows[start..].last() {
+            self.last_place = self.last_place.max((ends.len() - 1) << 16 | usize::from(low));
+        }
+        let mirrors = start..self.lows.len();
+        self.receive_maps.push(ReceiveMap { from, mirrors, ends, history: Mutex::default() });
+        match self.lows.len() >= LEAST_GROUP_MIRRORS.max(self.last_place / PLACES_A_GROUP_MIRROR) {
+            true => self.close_group(),
+            false => Ok(()),
+        }
+    }
+
+    fn close_group(&mut self) -> Result<()> {
+        if !self.receive_maps.is_empty() {
+            let places = self.pager.keep(page_kind(self.lane), self.lows.to_vec())?;
+            self.groups.push(Group { receive_maps: self.receive_maps.split_off(0), places });
+            self.lows.clear();
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<ReceiveMaps> {
+        self.close_group()?;
+        Ok(ReceiveMaps { groups: self.groups })
     }
 }
 

@@ -18,8 +18,8 @@ use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
 use super::lane::{Division, Masks, mask_of};
-use super::receive_map::{Delivered, MessageBatches, MirrorLists, ReceiveMaps};
-use crate::bits::{self, Set};
+use super::receive_map::{Delivered, MessageBatches, MirrorLists, ReceiveMaps, RunMasks};
+use crate::bits::Set;
 use crate::coding::{Encoder, Filled, SenderState};
 use crate::frames::{self, BY_MIRROR, LANES, Lane, Tape, put_batch};
 use crate::{
@@ -93,28 +93,22 @@ impl RelayBuffers {
         }
     }
 
-    /// Returns each relay buffer's partition, its number of mirrors, and its receive maps.
-    pub fn receive_maps(&self) -> impl Iterator<Item = (PartitionId, usize, &ReceiveMaps)> {
-        self.0
-            .iter()
-            .map(|relay_buffer| (relay_buffer.key.1, relay_buffer.mirrors, &relay_buffer.receive_maps))
-    }
-
     /// Divides each relay buffer between the lanes. The mask of its partition has a bit for each mirror that leads to a sink.
-    pub fn divide(&mut self, masks: &Masks, pager: &Arc<Pager>) -> Result<()> {
+    /// Returns such a mask for each run that leads to one of them.
+    pub fn divide(&mut self, masks: &Masks, pager: &Arc<Pager>) -> Result<Vec<(PartitionId, RunMasks)>> {
         let parts = parallel_map(
             std::mem::take(&mut self.0),
             |(), RelayBuffer { key, receive_maps, mirrors, .. }| {
-                let mask = mask_of(masks, (key.1, Tape::Home), mirrors)?;
-                let division = Division::new((0..mirrors).map(|mirror| bits::contains(mask, mirror)));
+                let division = Division::of_mirrors(mask_of(masks, (key.1, Tape::Home), mirrors)?, mirrors);
                 let part =
                     |(lane, receive_maps)| RelayBuffer::new(key, lane, receive_maps, division.len_of(lane));
-                let receive_maps = receive_maps.divide(|mirror| division.place_of(mirror as usize), pager)?;
-                Ok(Vec::from_iter(LANES.into_iter().zip(receive_maps).map(part)))
+                let (receive_maps, masks) = receive_maps.divide(&division, pager)?;
+                Ok((Vec::from_iter(LANES.into_iter().zip(receive_maps).map(part)), (key.1, masks)))
             },
         )?;
+        let (parts, masks): (Vec<_>, _) = parts.into_iter().unzip();
         self.0 = parts.into_iter().flatten().filter(|relay_buffer| relay_buffer.mirrors > 0).collect();
-        Ok(())
+        Ok(masks)
     }
 
     /// Returns the sender and the length of each run of mirrors that leads to a relay buffer.

@@ -8,6 +8,7 @@ use lockstep_graph::{BlockView, Partitioning, Rows, words};
 use lockstep_program::{Combiner, Program};
 use lockstep_protocol::PartitionId;
 
+use super::lane::Stretch;
 use super::totals::{Pass, Source};
 use crate::cache::prefetch_all;
 use crate::{Page, PageBuffer, PageKind, Pager, Result};
@@ -21,11 +22,22 @@ pub fn by_partition(
     block: BlockView,
     partitioning: &Partitioning,
 ) -> impl Iterator<Item = (PartitionId, Rows)> {
+    by_range(block, move |id| {
+        let partition = partitioning.partition_of(id);
+        (partition, partitioning.end_of(partition))
+    })
+}
+
+/// As [`by_partition`], for any ranges of ids. `range_of` returns that of an id, and the least id above it if there is one.
+pub fn by_range<T>(
+    block: BlockView,
+    range_of: impl Fn(u64) -> (T, Option<u64>) + Copy,
+) -> impl Iterator<Item = (T, Rows)> {
     block.classes().flat_map(move |mut rest| {
         std::iter::from_fn(move || {
-            let partition = partitioning.partition_of(block.targets.get(rest.range().next()?));
-            let rows = partitioning.end_of(partition).map_or(rest, |end| block.split(rest, end).0);
-            Some((partition, rest.take_first(rows.range().len())))
+            let (range, end) = range_of(block.targets.get(rest.range().next()?));
+            let rows = end.map_or(rest, |end| block.split(rest, end).0);
+            Some((range, rest.take_first(rows.range().len())))
         })
     })
 }
@@ -48,6 +60,17 @@ pub struct Span {
 }
 
 impl Span {
+    /// Its mirrors have these `high` bits above their lowest 16.
+    pub fn new(source: usize, rows: Range<usize>, high: usize) -> Span {
+        let later_rows = u16::try_from(rows.len() - 1).expect("the rows of a piece have different mirrors");
+        Span {
+            source: source as u32,
+            first_row: rows.start as u32,
+            later_rows,
+            high_mirror_bits: high as u16,
+        }
+    }
+
     #[inline]
     pub fn source(&self) -> usize {
         self.source as usize
@@ -77,21 +100,27 @@ impl<'a> RowMap<'a> {
     pub fn write(pieces: Vec<Piece>, mirrors: &[u32], pager: &Arc<Pager>, kind: PageKind) -> Result<Page> {
         let (mut later_mirrors, mut spans) = (mirrors, Vec::new());
         for Piece { source, rows } in pieces {
-            let mut mirrors = later_mirrors.split_off(..rows.len()).expect("a mirror for each row");
-            while let Some(high) = mirrors.first().map(|mirror| mirror >> 16) {
-                let (first_row, count) = (
-                    (rows.end - mirrors.len()) as u32,
-                    mirrors.partition_point(|mirror| mirror >> 16 == high),
-                );
-                let later_rows =
-                    u16::try_from(count - 1).expect("the rows of a piece have different mirrors");
-                spans.push(Span { source, first_row, later_rows, high_mirror_bits: high as u16 });
-                mirrors = &mirrors[count..];
+            let mut row = rows.start;
+            for Stretch { high, len } in
+                Stretch::all_of(later_mirrors.split_off(..rows.len()).expect("a mirror for each row"))
+            {
+                spans.push(Span::new(source as usize, row..row + len, high));
+                row += len;
             }
         }
-        let mut out = Vec::with_capacity((size_of_val(&*spans) + 2 * mirrors.len()) / size_of::<u64>() + 4);
-        words::put(&mut out, &spans);
-        words::put(&mut out, &Vec::from_iter(mirrors.iter().map(|&mirror| mirror as u16)));
+        RowMap::of(&spans, &Vec::from_iter(mirrors.iter().map(|&mirror| mirror as u16))).keep(pager, kind)
+    }
+
+    /// `mirrors` has the low 16 bits of each row's, span after span.
+    pub fn of(spans: &'a [Span], mirrors: &'a [u16]) -> RowMap<'a> {
+        RowMap { spans, mirrors }
+    }
+
+    pub fn keep(self, pager: &Arc<Pager>, kind: PageKind) -> Result<Page> {
+        let lengths = [size_of_val(self.spans), size_of_val(self.mirrors)];
+        let mut out = Vec::with_capacity(lengths.map(|bytes| 1 + bytes.div_ceil(8)).iter().sum());
+        words::put(&mut out, self.spans);
+        words::put(&mut out, self.mirrors);
         pager.keep(kind, out)
     }
 

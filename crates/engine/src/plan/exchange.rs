@@ -18,6 +18,9 @@ use crate::dense::wave::Wave;
 use crate::frames::{self, CodedList};
 use crate::{Error, PageKind, Result};
 
+/// Lists share a page until it has this much, since a page costs as much to keep as a thousand ids do to number.
+const LEAST_PAGE_BYTES: usize = 8 << 10;
+
 /// What becomes of a tape's mirrors.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Mirroring {
@@ -38,6 +41,12 @@ pub(super) struct Mirrors {
     pub sent_lists: SentLists,
 }
 
+/// Returns about as much as a list of these ascending `ids` takes while it is written, so that its frame need not grow.
+fn list_bytes(ids: &[u64]) -> usize {
+    let gap = (ids[ids.len() - 1] - ids[0]) / ids.len() as u64;
+    48 + ids.len() * (3 + gap.max(1).ilog2() as usize) / 8
+}
+
 /// Gives mirrors to the rows that the `placement` wants, and tells their owners. `send_more` may send the lists of another tape.
 pub(super) fn exchange_mirrors(
     placement: &Placement,
@@ -49,24 +58,24 @@ pub(super) fn exchange_mirrors(
     let received = Mutex::new(BTreeMap::<Key, MirrorLists>::new());
     let arrivals = Mutex::new(BTreeMap::from_iter(placement.own.iter().map(|&(id, _)| (id, 0))));
     let receive = |rank, _, frame: Vec<u8>| -> Result<()> {
-        let mut input = &frame[..];
+        let (mut input, turn) = (&frame[..], turn_of(mesh.routes(), rank, mesh.rank()));
         while !input.is_empty() {
-            let CodedList { partition, tape, named, len, ids, .. } =
-                frames::take_mirror_list(&mut input).ok_or_else(Error::malformed_frame)?;
-            let owner = *placement.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
-            if owner == mesh.rank() {
-                arrivals.lock().entry(partition).and_modify(|count| *count += u64::from(named));
-            } else if mesh.routes().relay(rank, owner) != mesh.rank() {
-                return Err(Error::malformed_frame());
+            let (first, mut lists) = (input, Vec::new());
+            while !input.is_empty() && first.len() - input.len() < LEAST_PAGE_BYTES {
+                let list = frames::take_mirror_list(&mut input).ok_or_else(Error::malformed_frame)?;
+                lists.push((first.len() - input.len() - list.ids.len(), list));
             }
-            let (ids, turn) =
-                (pager.keep(PageKind::Temporary, ids.to_vec())?, turn_of(mesh.routes(), rank, mesh.rank()));
-            received.lock().entry((owner, partition)).or_default().push(
-                Origin { rank, tape },
-                turn,
-                len,
-                ids,
-            );
+            let page = pager.keep(PageKind::Temporary, first[..first.len() - input.len()].to_vec())?;
+            for (start, CodedList { partition, tape, named, len, .. }) in lists {
+                let owner = *placement.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
+                if owner == mesh.rank() {
+                    arrivals.lock().entry(partition).and_modify(|count| *count += u64::from(named));
+                } else if mesh.routes().relay(rank, owner) != mesh.rank() {
+                    return Err(Error::malformed_frame());
+                }
+                let (from, ids) = (Origin { rank, tape }, (page.clone(), start));
+                received.lock().entry((owner, partition)).or_default().push_part(from, turn, len, ids);
+            }
         }
         Ok(())
     };
@@ -75,7 +84,8 @@ pub(super) fn exchange_mirrors(
     let announce = |send_maps: &[SendMap], ids: &[u64]| {
         let mut sent = Vec::new();
         for (relay, send_maps) in by_relay(send_maps) {
-            let mut frame = Vec::new();
+            let mut frame =
+                Vec::with_capacity(send_maps.iter().map(|it| list_bytes(&ids[it.mirrors.clone()])).sum());
             for send_map in send_maps {
                 let ids = &ids[send_map.mirrors.clone()];
                 frames::put_mirror_list(

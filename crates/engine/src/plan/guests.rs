@@ -122,7 +122,7 @@ impl Plan {
             owners: &succession.owners,
             tape: if is_new_home { Tape::Home } else { Tape::Guests },
             is_combined: is_new_home || succession.combines_guests,
-            wants: &|_, _| true,
+            wants_inner_rows: true,
         };
         let receiver_of = |id| (!succession.keeps_run(own, id)).then(|| succession.relay_of(own, id));
         let send_again = |round: &Round<Error>| {

@@ -2,19 +2,18 @@
 //!
 //! Invariant: a mirror keeps its rows and their order, so its total has the same bits as in the undivided wave.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_graph::{Block, RowShape};
 
-use crate::dense::lane::{Division, Masks, mask_of, page_kind};
-use crate::dense::rows::{Piece, RowMap};
+use crate::dense::lane::{Divided, Division, Masks, Stretch, mask_of, page_kind};
+use crate::dense::rows::{RowMap, Span};
 use crate::dense::stripe::{SendMap, Stripe, Tile};
 use crate::dense::wave::Wave;
-use crate::frames::Lane;
+use crate::frames::{LANES, Lane};
 use crate::partition::BlockPage;
-use crate::{Page, PageBuffer, Pager, ReadAhead, Result, bits, parallel_map};
+use crate::{Page, PageBuffer, Pager, ReadAhead, Result, parallel_map};
 
 /// A stripe whose mirrors are divided, but whose tiles are not yet. Each pair has an item for each lane.
 struct DividedStripe {
@@ -23,9 +22,8 @@ struct DividedStripe {
     /// These are the numbers of its own tiles among all of the wave's.
     tiles: Range<usize>,
     spans: Vec<DividedSpan>,
-    /// These have an entry for each row, span after span.
-    leads_to_sink: Vec<bool>,
-    row_mirrors: [Vec<u32>; 2],
+    /// This has an entry for each row, span after span.
+    rows: Divided,
 }
 
 struct DividedSpan {
@@ -33,10 +31,11 @@ struct DividedSpan {
     /// This is the number of its tile among all of the wave's.
     tile: usize,
     first_row: usize,
-    /// These are its entries in [`DividedStripe::leads_to_sink`].
+    /// These are its entries in [`DividedStripe::rows`].
     entries: Range<usize>,
     /// These are its rows in the divided tiles. They count from 0 until the tile is divided.
     rows: [Range<usize>; 2],
+    stretches: [[Stretch; 2]; 2],
     /// These are of its rows that lead to sinks, and are known once the tile is divided.
     sink_lengths: Lengths,
 }
@@ -45,15 +44,6 @@ struct DividedSpan {
 enum Lengths {
     Each(u32),
     Bounds(Box<[u32]>),
-}
-
-impl Lengths {
-    fn sum(&self, rows: Range<usize>) -> u64 {
-        match self {
-            Lengths::Each(length) => u64::from(*length) * rows.len() as u64,
-            Lengths::Bounds(bounds) => (bounds[rows.end] - bounds[rows.start]).into(),
-        }
-    }
 }
 
 /// Each page of the `wave` is dropped as soon as it has been read, so the two new waves take its memory. Those on scratch
@@ -70,15 +60,15 @@ pub(super) fn divide(wave: Wave, masks: &Masks, pager: &Arc<Pager>) -> Result<[W
     let pages = stripes.iter().map(|stripe| &stripe.rows).chain(tiles.iter().map(|tile| tile.edges.page()));
     let on_scratch = Vec::from_iter(pages.filter(|page| page.is_on_scratch()).cloned());
     let ahead = ReadAhead::new(&on_scratch);
-    let mut stripes = parallel_map(stripes.into_iter().zip(dense_tiles), |buffer, (stripe, tiles)| {
+    let mut stripes = parallel_map(stripes.into_iter().zip(dense_tiles), |memory, (stripe, tiles)| {
         ahead.reach(&stripe.rows);
-        DividedStripe::new(stripe, (sparse_tiles, tiles), masks, buffer)
+        DividedStripe::new(stripe, (sparse_tiles, tiles), masks, memory)
     })?;
 
     let mut by_tile = Vec::from_iter(tiles.into_iter().map(|tile| (tile, Vec::new())));
-    for DividedStripe { spans, leads_to_sink, .. } in &mut stripes {
+    for DividedStripe { spans, rows, .. } in &mut stripes {
         for span in spans {
-            by_tile[span.tile].1.push((&leads_to_sink[span.entries.clone()], span));
+            by_tile[span.tile].1.push((&rows.leads_to_sink[span.entries.clone()], span));
         }
     }
     let tiles = parallel_map(by_tile, |memory, (tile, spans)| {
@@ -89,9 +79,9 @@ pub(super) fn divide(wave: Wave, masks: &Masks, pager: &Arc<Pager>) -> Result<[W
     on_scratch.into_iter().for_each(Page::free);
 
     let tiles: [Vec<Tile>; 2] = tiles.into_iter().unzip().into();
-    let stripes = parallel_map(stripes, |(), stripe| {
-        let sink_edges = stripe.count_sink_edges();
-        let write = |lane: Lane| stripe.write(lane, &tiles[lane as usize], &sink_edges, pager);
+    let stripes = parallel_map(stripes, |sink_edges, stripe| {
+        stripe.count_sink_edges(sink_edges);
+        let write = |lane: Lane| stripe.write(lane, &tiles[lane as usize], sink_edges, pager);
         Ok((write(Lane::Main)?, write(Lane::Sinks)?))
     })?;
     let (main, to_sinks) = stripes.into_iter().unzip();
@@ -107,7 +97,7 @@ fn divide_tile(
     tile: Tile,
     mut spans: Vec<(&[bool], &mut DividedSpan)>,
     pager: &Arc<Pager>,
-    (buffer, leads_to_sink, senders): &mut (PageBuffer, Vec<bool>, Vec<u16>),
+    (buffer, leads_to_sink, senders): &mut (PageBuffer, Vec<bool>, [Vec<u16>; 2]),
 ) -> Result<(Tile, Tile)> {
     spans.sort_unstable_by_key(|(_, span)| span.first_row);
     leads_to_sink.clear();
@@ -142,84 +132,79 @@ impl DividedStripe {
         stripe: Stripe,
         (sparse_tiles, tiles): (usize, Range<usize>),
         masks: &Masks,
-        buffer: &mut PageBuffer,
+        (buffer, rows): &mut (PageBuffer, Divided),
     ) -> Result<DividedStripe> {
-        let mut is_sink = vec![false; stripe.mirrors];
-        for send_map in &stripe.send_maps {
-            let mask = mask_of(masks, (send_map.partition, send_map.tape), send_map.mirrors.len())?;
-            (0..)
-                .zip(&mut is_sink[send_map.mirrors.clone()])
-                .for_each(|(nth, it)| *it = bits::contains(mask, nth));
-        }
-        let (mirrors, map) = (Division::new(is_sink), RowMap::read(&stripe.rows, buffer)?);
-        let rows = map.iter().map(|(_, mirrors)| mirrors.len()).sum();
-        let (mut leads_to_sink, mut main, mut to_sinks) = (vec![false; rows], vec![0; rows], vec![0; rows]);
-        let (mut spans, mut entry, mut sinks) = (Vec::with_capacity(map.iter().count()), 0, 0);
-        for (span, old_mirrors) in map.iter() {
-            let (entries, sinks_before) = (entry..entry + old_mirrors.len(), sinks);
-            // No pattern says which lane a row has. It is written to both, and the next row overwrites the wrong copy.
-            for &old_mirror in old_mirrors {
-                let (is_sink, mirror) = mirrors.place_of(span.first_mirror() + usize::from(old_mirror));
-                (leads_to_sink[entry], main[entry - sinks], to_sinks[sinks]) = (is_sink, mirror, mirror);
-                (entry, sinks) = (entry + 1, sinks + usize::from(is_sink));
+        let mut sinks = vec![0; stripe.mirrors / 64 + 2];
+        for SendMap { partition, tape, mirrors, .. } in &stripe.send_maps {
+            let mask = mask_of(masks, (*partition, *tape), mirrors.len())?;
+            for (nth, &word) in (mirrors.start / 64..).zip(mask) {
+                let shifted = u128::from(word) << (mirrors.start % 64);
+                sinks[nth] |= shifted as u64;
+                sinks[nth + 1] |= (shifted >> 64) as u64;
             }
-            let rows = [0..entries.len() - (sinks - sinks_before), 0..sinks - sinks_before];
-            let source = span.source();
-            let tile = source.checked_sub(sparse_tiles).map_or(source, |nth| tiles.start + nth);
-            let (first_row, sink_lengths) = (span.rows().start, Lengths::Each(0));
-            spans.push(DividedSpan { source, tile, first_row, entries, rows, sink_lengths });
         }
-        main.truncate(rows - sinks);
-        main.shrink_to_fit();
-        to_sinks.truncate(sinks);
-        to_sinks.shrink_to_fit();
-        Ok(DividedStripe {
-            mirrors,
-            send_maps: stripe.send_maps,
-            tiles,
-            spans,
-            leads_to_sink,
-            row_mirrors: [main, to_sinks],
-        })
+        let (mirrors, map) =
+            (Division::of_mirrors(&sinks, stripe.mirrors), RowMap::read(&stripe.rows, buffer)?);
+        rows.clear();
+        let divide = |(span, lows): (&Span, &[u16])| {
+            let (source, first_entry) = (span.source(), rows.leads_to_sink.len());
+            let stretches = mirrors.divide(span.first_mirror() >> 16, lows, rows);
+            DividedSpan {
+                source,
+                tile: source.checked_sub(sparse_tiles).map_or(source, |nth| tiles.start + nth),
+                first_row: span.rows().start,
+                entries: first_entry..first_entry + lows.len(),
+                rows: stretches.map(|[first, second]| 0..first.len + second.len),
+                stretches,
+                sink_lengths: Lengths::Each(0),
+            }
+        };
+        let spans = map.iter().map(divide).collect();
+        Ok(DividedStripe { mirrors, send_maps: stripe.send_maps, tiles, spans, rows: rows.clone() })
     }
 
-    /// Returns the edges to sinks of each send map that has any, by the end of its mirrors in their lane.
-    fn count_sink_edges(&self) -> BTreeMap<usize, u64> {
-        let end_of = |send_map: &SendMap| self.mirrors.range_in(Lane::Sinks, &send_map.mirrors).end;
-        let mut edges = BTreeMap::from_iter(self.send_maps.iter().map(|send_map| (end_of(send_map), 0)));
-        let mut later_mirrors = &self.row_mirrors[Lane::Sinks as usize][..];
+    /// Replaces `edges` by those of each mirror that leads to a sink.
+    fn count_sink_edges(&self, edges: &mut Vec<u64>) {
+        edges.clear();
+        edges.resize(self.mirrors.len_of(Lane::Sinks), 0);
+        let mut later_lows = &self.rows.lows[Lane::Sinks as usize][..];
         for span in &self.spans {
-            let mut rows = 0..span.rows[Lane::Sinks as usize].len();
-            while !rows.is_empty() {
-                let (&end, edges) =
-                    edges.range_mut(later_mirrors[0] as usize + 1..).next().expect("a mirror has a send map");
-                let count = later_mirrors[..rows.len()].partition_point(|&mirror| (mirror as usize) < end);
-                *edges += span.sink_lengths.sum(rows.start..rows.start + count);
-                (rows.start, later_mirrors) = (rows.start + count, &later_mirrors[count..]);
+            let mut first_row = 0;
+            for Stretch { high, len } in
+                span.stretches[Lane::Sinks as usize].into_iter().filter(|it| it.len > 0)
+            {
+                let lows = later_lows.split_off(..len).expect("each row has a mirror");
+                let edges = &mut edges[high << 16..];
+                let add = |(&low, length): (&u16, u32)| edges[usize::from(low)] += u64::from(length);
+                match &span.sink_lengths {
+                    Lengths::Each(length) => lows.iter().map(|low| (low, *length)).for_each(add),
+                    Lengths::Bounds(bounds) => {
+                        lows.iter().zip(bounds[first_row..].windows(2).map(|it| it[1] - it[0])).for_each(add)
+                    }
+                }
+                first_row += len;
             }
         }
-        edges
     }
 
     /// The `tiles` are all that the wave has in the `lane`.
-    fn write(
-        &self,
-        lane: Lane,
-        tiles: &[Tile],
-        sink_edges: &BTreeMap<usize, u64>,
-        pager: &Arc<Pager>,
-    ) -> Result<Stripe> {
-        let piece =
-            |span: &DividedSpan| Piece { source: span.source as u32, rows: span.rows[lane as usize].clone() };
-        let pieces = self.spans.iter().map(piece).collect();
+    fn write(&self, lane: Lane, tiles: &[Tile], sink_edges: &[u64], pager: &Arc<Pager>) -> Result<Stripe> {
+        let mut spans = Vec::with_capacity(self.spans.len());
+        for span in &self.spans {
+            let mut row = span.rows[lane as usize].start;
+            for Stretch { high, len } in span.stretches[lane as usize].into_iter().filter(|it| it.len > 0) {
+                spans.push(Span::new(span.source, row..row + len, high));
+                row += len;
+            }
+        }
         let part = |whole: &SendMap| {
-            let sink_mirrors = self.mirrors.range_in(Lane::Sinks, &whole.mirrors);
-            let to_sinks = if sink_mirrors.is_empty() { 0 } else { sink_edges[&sink_mirrors.end] };
+            let mirrors = LANES.map(|lane| self.mirrors.range_in(lane, &whole.mirrors));
+            let to_sinks = sink_edges[mirrors[Lane::Sinks as usize].clone()].iter().sum();
             let edges = if lane == Lane::Sinks { to_sinks } else { whole.edges - to_sinks };
-            whole.part(lane, self.mirrors.range_in(lane, &whole.mirrors), edges)
+            whole.part(lane, mirrors[lane as usize].clone(), edges)
         };
         Ok(Stripe {
-            rows: RowMap::write(pieces, &self.row_mirrors[lane as usize], pager, page_kind(lane))?,
+            rows: RowMap::of(&spans, &self.rows.lows[lane as usize]).keep(pager, page_kind(lane))?,
             tiles: tiles[self.tiles.clone()].to_vec(),
             mirrors: self.mirrors.len_of(lane),
             send_maps: self

@@ -127,7 +127,7 @@ impl Plan {
             owners: &owners,
             tape: Tape::Home,
             is_combined: true,
-            wants: &|source, target| by_mirror || source != target,
+            wants_inner_rows: by_mirror,
         };
         let Mirrors { waves, relay_buffers, mut lists, arrivals, sent_lists } =
             exchange_mirrors(&placement, mirroring, room, &|_| Ok(()))?;

@@ -3,11 +3,10 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use lockstep_graph::{BlockView, Partitioning, Rows};
+use lockstep_graph::{BlockView, Partitioning};
 use lockstep_net::{Mesh, Routes};
 use lockstep_protocol::{PartitionId, Rank};
 
-use crate::dense::rows::by_partition;
 use crate::dense::stripe::{STRIPE_MIRRORS, SendMap};
 use crate::frames::Tape;
 use crate::{PageBuffer, PagedPartition, ReadAhead, Result, parallel_map_on};
@@ -80,8 +79,8 @@ pub(super) struct Placement<'a> {
     pub tape: Tape,
     /// Whether relays combine the tape's mirrors with those of the row. Otherwise they pass its batches on unread.
     pub is_combined: bool,
-    /// Whether the rows that lead from one of its partitions to some partition are to have mirrors.
-    pub wants: &'a (dyn Fn(PartitionId, PartitionId) -> bool + Sync),
+    /// Whether the rows whose targets are in their own partition are to have mirrors too.
+    pub wants_inner_rows: bool,
 }
 
 impl<'a> Placement<'a> {
@@ -114,11 +113,11 @@ impl<'a> Placement<'a> {
         self.partitioning.in_id_order().iter().map(turn).collect()
     }
 
-    /// Maps each block, with the numbers of its shard and of itself, and with its wanted rows in runs that each lead to one partition.
+    /// Maps each block, with the numbers of its shard and of itself, and with its partition.
     pub fn map_blocks<U: Send>(
         &self,
         working_bytes: u64,
-        map: impl Fn((u32, u32), BlockView, &[(PartitionId, Rows)]) -> Result<U> + Sync,
+        map: impl Fn((u32, u32), PartitionId, BlockView) -> Result<U> + Sync,
     ) -> Result<Vec<U>> {
         let mut blocks = Vec::new();
         for (shard, (id, partition)) in (0..).zip(self.own) {
@@ -128,15 +127,10 @@ impl<'a> Placement<'a> {
         let largest_bytes = pages.clone().map(|page| page.len() as u64).max().unwrap_or(0);
         let (threads, ahead) =
             ((working_bytes / (largest_bytes * BLOCK_COPIES + 1)).max(1), ReadAhead::new(pages));
-        parallel_map_on(threads as usize, &blocks, |(buffer, runs): &mut (_, Vec<_>), &(place, id, page)| {
+        parallel_map_on(threads as usize, &blocks, |buffer, &(place, id, page)| {
             self.mesh.interrupt().check()?;
             ahead.reach(page.page());
-            let block = page.read(buffer)?;
-            runs.clear();
-            runs.extend(
-                by_partition(block, self.partitioning).filter(|&(target, _)| (self.wants)(id, target)),
-            );
-            map(place, block, runs)
+            map(place, id, page.read(buffer)?)
         })
     }
 
@@ -146,7 +140,7 @@ impl<'a> Placement<'a> {
         let (mut rows, mut edges) = (vec![0; targets.len()], vec![0; targets.len()]);
         for (id, partition) in self.own {
             partition.visit_outgoing(&mut buffer, |outgoing| {
-                if (self.wants)(*id, outgoing.target) {
+                if self.wants_inner_rows || *id != outgoing.target {
                     rows[outgoing.target.index()] += outgoing.rows;
                     edges[outgoing.target.index()] += outgoing.edges;
                 }

@@ -7,11 +7,12 @@ use bytemuck::{Pod, Zeroable};
 use lockstep_graph::{Numbering, Packed, Partitioning};
 use lockstep_protocol::PartitionId;
 
+use crate::dense::lane::mask_from;
 use crate::dense::receive_map::{MirrorLists, ReceiveMaps};
 use crate::dense::rows::{Piece, RowMap, by_partition};
 use crate::frames::Lane;
 use crate::spill::send_index_codec::SendIndexCodec;
-use crate::{Page, PageBuffer, PageKind, PagedPartition, Pager, Result, bits};
+use crate::{Page, PageBuffer, PageKind, PagedPartition, Pager, Result};
 
 pub struct Shard {
     pub id: PartitionId,
@@ -134,9 +135,8 @@ impl Shard {
             vertex,
             degree: hub_degrees[number],
         };
-        let (mut reached, mut reached_by_hubs) = (bits::none(vertices), bits::none(vertices));
-        mirror_vertices.iter().for_each(|&vertex| bits::insert(&mut reached, vertex as usize));
-        hub_targets.iter().for_each(|&vertex| bits::insert(&mut reached_by_hubs, vertex as usize));
+        let [reached, reached_by_hubs] =
+            [mirror_vertices, hub_targets].map(|members| set_of(members, vertices));
         Ok(Shard {
             id,
             ids: Arc::new(Packed::new(&numbering.distinct)),
@@ -249,6 +249,14 @@ impl Shard {
     pub(crate) fn hub_at(&self, send_index: SendIndex) -> &Hub {
         &self.hubs[send_index.place as usize - self.partition.sender_count]
     }
+}
+
+/// Returns a bit for each of so many `vertices`, which says whether it is among the `members`.
+fn set_of(members: &[u32], vertices: usize) -> Vec<u64> {
+    // Setting a byte need not wait for the one before it, as setting a bit of the same word would.
+    let mut flags = vec![false; vertices];
+    members.iter().for_each(|&vertex| flags[vertex as usize] = true);
+    mask_from(&flags)
 }
 
 /// Returns a send index for each of so many `vertices`. `senders` and `hubs` are vertices, in the order of their places.

@@ -15,17 +15,16 @@ use parking_lot::Mutex;
 
 use super::lanes;
 use super::shard::{SinkDegrees, Sinks};
-use crate::dense::lane::{Masks, mask_of};
-use crate::dense::receive_map::{Origin, ReceiveMaps};
+use crate::dense::lane::{Division, Masks, mask_from};
+use crate::dense::receive_map::RunMasks;
 use crate::dense::stripe::Tile;
-use crate::frames::Tape;
 use crate::{Error, PageBuffer, PageKind, Pager, Plan, ReadAhead, Result, Shard, bits, frames, parallel_map};
 
 /// Dividing a plan takes about as long as two dense supersteps. It is done if it saves the work of this many.
 const LEAST_SAVED_SUPERSTEPS: f64 = 3.0;
 
-/// For some runs of mirrors, this has their origin, their partition, and a bit for each that leads to a sink.
-type Replies = Vec<(Origin, PartitionId, Vec<u64>)>;
+/// For the runs of mirrors in one partition, this has a bit for each that leads to a sink.
+type Replies = (PartitionId, RunMasks);
 
 /// What a member has found out about the sinks of its shards. Each list has an item for each shard.
 struct Found {
@@ -63,8 +62,8 @@ impl Plan {
     fn find_sinks(&self) -> Result<Found> {
         let found = parallel_map(&self.shards, |buffer, shard| {
             let send_indices = shard.read_send_indices(buffer)?;
-            let vertices = bits::such_that(send_indices, |send_index| send_index.degree == 0);
-            Ok((replies(shard.id, &shard.receive_maps, &vertices)?, vertices))
+            let vertices = mask_from(&Vec::from_iter(send_indices.iter().map(|it| it.degree == 0)));
+            Ok(((shard.id, shard.receive_maps.masks(&vertices)?), vertices))
         })?;
         let (to_senders, sinks): (Vec<Replies>, Vec<Vec<u64>>) = found.into_iter().unzip();
         let first_of =
@@ -81,11 +80,7 @@ impl Plan {
         is_combined: bool,
     ) -> Result<()> {
         let mut masks = exchange(mesh, to_senders)?;
-        let of_relays = self.relay_buffers.receive_maps().filter(move |_| is_combined);
-        let to_row = parallel_map(of_relays, |(), (partition, mirrors, receive_maps)| {
-            replies(partition, receive_maps, mask_of(&masks, (partition, Tape::Home), mirrors)?)
-        })?;
-        self.relay_buffers.divide(&masks, &self.pager)?;
+        let to_row = self.relay_buffers.divide(&masks, &self.pager)?;
         if is_combined {
             masks.extend(exchange(mesh, to_row)?);
         }
@@ -107,8 +102,8 @@ impl Plan {
             .for_each(|tile| tiles[tile.shard as usize].push(tile));
         let shards = self.shards.iter_mut().zip(tiles).zip(sinks.into_iter().zip(firsts));
         parallel_map(shards, |(), ((shard, tiles), (vertices, first))| {
-            let lane_of = |vertex| (bits::contains(&vertices, vertex as usize), vertex);
-            let [main, receive_maps] = shard.receive_maps.divide(lane_of, &self.pager)?;
+            let division = Division::of_vertices(&vertices, shard.ids.len());
+            let ([main, receive_maps], _) = shard.receive_maps.divide(&division, &self.pager)?;
             let reached = Vec::from_iter(shard.reached.iter().zip(&vertices).map(|(all, sinks)| all & sinks));
             shard.reached.iter_mut().zip(&vertices).for_each(|(all, sinks)| *all &= !sinks);
             let degrees = SinkDegrees::count(shard, &tiles, &self.pager)?;
@@ -128,7 +123,7 @@ impl Plan {
         replies: &[Replies],
         firsts: &[Option<u64>],
     ) -> Result<Option<u64>> {
-        let sink_mirrors: u64 = replies.iter().flatten().map(|(.., mask)| bits::count(mask)).sum();
+        let sink_mirrors: u64 = replies.iter().flat_map(|it| &it.1).map(|(_, mask)| bits::count(mask)).sum();
         let mirrors: usize =
             self.shards.iter().flat_map(|shard| shard.receive_maps.mirrors()).map(|(_, it)| it).sum();
         let own = (sink_mirrors, mirrors as u64, skipped, firsts.iter().flatten().copied().min());
@@ -138,24 +133,13 @@ impl Plan {
     }
 }
 
-/// `sinks` has a bit for each place of the `receive_maps`.
-fn replies(partition: PartitionId, receive_maps: &ReceiveMaps, sinks: &[u64]) -> Result<Replies> {
-    let mut replies = Vec::new();
-    receive_maps.visit(|from, places| {
-        replies.push((
-            from,
-            partition,
-            bits::such_that(places, |&place| bits::contains(sinks, place as usize)),
-        ));
-    })?;
-    Ok(replies)
-}
-
 /// Runs one round, and returns the replies that this member has received.
 fn exchange(mesh: &Mesh, replies: Vec<Replies>) -> Result<Masks> {
     let (masks, mut by_member) = (Mutex::new(BTreeMap::new()), BTreeMap::<Rank, Vec<u8>>::new());
-    for (to, partition, mask) in replies.into_iter().flatten() {
-        frames::put_sink_mask(by_member.entry(to.rank).or_default(), (partition, to.tape), &mask);
+    for (partition, masks) in replies {
+        for (to, mask) in masks {
+            frames::put_sink_mask(by_member.entry(to.rank).or_default(), (partition, to.tape), &mask);
+        }
     }
     let receive = |_, _, frame: Vec<u8>| {
         let mut input = &frame[..];

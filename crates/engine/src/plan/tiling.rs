@@ -11,7 +11,7 @@ use lockstep_graph::{Block, BlockView, Numbering, Packed, Rows, words};
 
 use super::outline::{Outline, Placement, interleave};
 use super::threads::threads_for;
-use crate::dense::rows::{Piece, RowMap};
+use crate::dense::rows::{Piece, RowMap, by_range};
 use crate::dense::stripe::{SendMap, Stripe, Tile};
 use crate::dense::wave::Wave;
 use crate::partition::BlockPage;
@@ -19,6 +19,8 @@ use crate::{Page, PageBuffer, PageKind, Pager, ReadAhead, Result, parallel_map_o
 
 /// The tape takes at least about this much.
 const TAPE_BYTES_AN_EDGE: u64 = 3;
+const SLICES_AHEAD: usize = 4;
+const PREFETCHES_A_SLICE: usize = 128;
 
 /// What one block has in one wave.
 struct Cell {
@@ -72,14 +74,21 @@ impl Tiling<'_> {
                 }
             }
         }
-        let by_block = self.placement.map_blocks(self.working_bytes, |place, block, runs| {
-            let mut by_stripe = Vec::<(u32, Rows)>::new();
-            for &(target, rows) in runs {
-                let stripe = stripe_of[target.index()];
-                if !by_stripe.last_mut().is_some_and(|last| last.0 == stripe && last.1.append(rows)) {
-                    by_stripe.push((stripe, rows));
+        let partitioning = self.placement.partitioning;
+        let by_block = self.placement.map_blocks(self.working_bytes, |place, own, block| {
+            let unwanted = (!self.placement.wants_inner_rows).then_some(own);
+            let stripe_and_end = |id| {
+                let partition = partitioning.partition_of(id);
+                if Some(partition) == unwanted {
+                    return (None, partitioning.end_of(partition));
                 }
-            }
+                let stripe = stripe_of[partition.index()];
+                let last = outlines[stripe as usize].targets.last().expect("a stripe has a target");
+                let next_unwanted = unwanted.map(|it| partitioning.start_of(it)).filter(|&start| start > id);
+                (Some(stripe), partitioning.end_of(*last).into_iter().chain(next_unwanted).min())
+            };
+            let runs = by_range(block, stripe_and_end);
+            let mut by_stripe = Vec::from_iter(runs.filter_map(|(stripe, rows)| Some((stripe?, rows))));
             by_stripe.sort_by_key(|&(stripe, _)| stripe);
             let (mut rest, mut cells) = (&by_stripe[..], Vec::new());
             while let Some(&(stripe, _)) = rest.first() {
@@ -179,6 +188,7 @@ impl Tiling<'_> {
         let stripes =
             parallel_map_on(threads, stripes, |(ids, numbering): &mut (Vec<u64>, Numbering), stripe| {
                 let (stripe, mut pieces, mut tiles) = (stripe as u32, Vec::new(), Vec::new());
+                let mut slices = Vec::new();
                 ids.clear();
                 for (cell, &(runs, targets, sparse_source)) in cells.iter().zip(&lists) {
                     let source = match cell.dense.binary_search_by_key(&stripe, |&(stripe, _)| stripe) {
@@ -192,9 +202,20 @@ impl Tiling<'_> {
                     for run in later.iter().take_while(|run| run.stripe == stripe) {
                         let [first_row, first_target, len] =
                             [run.first_row, run.first_target, run.len].map(|it| it as usize);
-                        ids.extend(targets.slice(first_target..first_target + len));
+                        slices.push((targets, first_target..first_target + len));
                         pieces.push(Piece { source: source as u32, rows: first_row..first_row + len });
                     }
+                }
+                for (nth, (targets, slice)) in slices.iter().enumerate() {
+                    // The slices are short and far apart, so the processor's own prefetching cannot follow them.
+                    if let Some((targets, later)) = slices.get(nth + SLICES_AHEAD) {
+                        later
+                            .clone()
+                            .step_by(8)
+                            .take(PREFETCHES_A_SLICE)
+                            .for_each(|index| targets.prefetch(index));
+                    }
+                    ids.extend(targets.slice(slice.clone()));
                 }
                 numbering.number_mostly_distinct(ids);
                 let send_maps = self.placement.send_maps(&numbering.distinct, edges);

@@ -124,8 +124,15 @@ fn encode(scale: Scale, ids: &[u64], high_bytes: usize, out: &mut Vec<u8>) {
         let lows_start = out.len();
         out.resize(lows_start + bit_fields::room_for(ids.len() * low_width as usize), 0);
         let mut writer = bit_fields::Writer::new(&mut out[lows_start..]);
-        for id in ids {
-            writer.put((id - least) & ((1 << low_width) - 1), low_width);
+        let low = |id: u64| (id - least) & ((1 << low_width) - 1);
+        let (fours, rest) =
+            if 4 * low_width <= bit_fields::NARROW_BITS { ids.as_chunks() } else { (&[][..], ids) };
+        for &[a, b, c, d] in fours {
+            let pairs = [low(a) | low(b) << low_width, low(c) | low(d) << low_width];
+            writer.put(pairs[0] | pairs[1] << (2 * low_width), 4 * low_width);
+        }
+        for &id in rest {
+            writer.put(low(id), low_width);
         }
     }
     out.resize(start + high_bytes.next_multiple_of(8), 0);

@@ -1,7 +1,7 @@
 //! Numbers of any width from 0 to 64 bits, one after another, lowest bit first.
 
 /// With the bits that are left of the last byte, a field of this width still fits in one word.
-const NARROW_BITS: u32 = 56;
+pub const NARROW_BITS: u32 = 56;
 
 /// Writes into bytes that have [`room_for`] all fields.
 pub struct Writer<'a> {

@@ -3,6 +3,7 @@
 pub mod ascending;
 pub mod bit_fields;
 pub mod bytes;
+pub mod deal;
 pub mod numbering;
 pub mod packed;
 pub mod radix_sort;

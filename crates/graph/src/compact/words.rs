@@ -8,13 +8,20 @@ use bytemuck::Pod;
 pub fn put_parts<'a, T: Pod>(out: &mut Vec<u64>, parts: impl Iterator<Item = &'a [T]> + Clone) {
     let bytes: usize = parts.clone().map(size_of_val).sum();
     out.push(bytes as u64);
-    let start = out.len();
-    out.resize(start + bytes.div_ceil(size_of::<u64>()), 0);
-    let mut room: &mut [T] =
-        bytemuck::cast_slice_mut(&mut bytemuck::cast_slice_mut::<_, u8>(&mut out[start..])[..bytes]);
-    for part in parts {
-        room.split_off_mut(..part.len()).expect("the parts were counted").copy_from_slice(part);
+    let (start, words) = (out.len(), bytes.div_ceil(size_of::<u64>()));
+    out.reserve(words);
+    let room = &mut out.spare_capacity_mut()[..words];
+    room.last_mut().map(|padded| padded.write(0));
+    let (room, mut filled) = (room.as_mut_ptr().cast::<u8>(), 0);
+    for part in parts.map(bytemuck::cast_slice::<_, u8>) {
+        assert!(part.len() <= bytes - filled, "the parts were counted");
+        // SAFETY: the room has `bytes`, and `out` is borrowed, so no part lies in it.
+        unsafe { room.add(filled).copy_from_nonoverlapping(part.as_ptr(), part.len()) };
+        filled += part.len();
     }
+    assert_eq!(filled, bytes, "the parts were counted");
+    // SAFETY: the parts have filled all words but the last, which was written before.
+    unsafe { out.set_len(start + words) };
 }
 
 pub fn put<T: Pod>(out: &mut Vec<u64>, items: &[T]) {

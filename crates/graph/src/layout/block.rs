@@ -14,7 +14,7 @@ use multiversion::multiversion;
 
 use super::view::LONG;
 use crate::bytes::{put_array, take_array};
-use crate::{BlockView, Packed, Rows, words};
+use crate::{BlockView, Packed, RowShape, Rows, deal, words};
 
 pub const BLOCK_SENDERS: usize = 1 << 16;
 
@@ -117,40 +117,38 @@ impl Block {
 
     /// Returns a block with the rows of a `whole` one that are not `chosen`, and one with those that are. Neither has targets or
     /// weights. Rows keep their order and their edges. `senders` is working memory.
-    pub fn divide(whole: BlockView, chosen: &[bool], senders: &mut Vec<u16>) -> [Block; 2] {
+    pub fn divide(whole: BlockView, chosen: &[bool], senders: &mut [Vec<u16>; 2]) -> [Block; 2] {
         assert_eq!(chosen.len(), whole.row_count());
-        // A short row is copied with what follows it, because a copy of fixed length is much the quickest.
-        let room = whole.senders.len() + LONG;
-        senders.resize(senders.len().max(2 * room), 0);
-        let (mut ends, mut class_rows) = ([0, room], [[0; LONG + 2]; 2]);
-        let mut long_lengths = [Vec::new(), Vec::new()];
+        senders.iter_mut().for_each(Vec::clear);
+        let (mut class_rows, mut long_lengths) = ([[0; LONG + 2]; 2], [Vec::new(), Vec::new()]);
         for rows in whole.classes() {
-            let (chosen, mut rest) = (&chosen[rows.range()], &whole.senders[whole.edges(rows).start..]);
-            let count = chosen.iter().filter(|&&is_chosen| is_chosen).count();
-            class_rows[0][rows.class as usize + 1] = (chosen.len() - count) as u32;
-            class_rows[1][rows.class as usize + 1] = count as u32;
-            for (&is_chosen, length) in chosen.iter().zip(whole.lengths(rows)) {
-                let into = &mut senders[select_unpredictable(is_chosen, ends[1], ends[0])..];
-                match rest.first_chunk::<LONG>() {
-                    Some(padded) if length <= LONG => into[..LONG].copy_from_slice(padded),
-                    _ => {
-                        into[..length].copy_from_slice(&rest[..length]);
-                        long_lengths[usize::from(is_chosen)].extend((length > LONG).then_some(length as u32));
+            let (chosen, edges) = (&chosen[rows.range()], &whole.senders[whole.edges(rows)]);
+            let count = chosen.iter().map(|&is_chosen| u32::from(is_chosen)).sum();
+            class_rows[0][rows.class as usize + 1] = chosen.len() as u32 - count;
+            class_rows[1][rows.class as usize + 1] = count;
+            match whole.shape(rows) {
+                RowShape::Short { length: 1, .. } => deal(edges, chosen, senders),
+                RowShape::Short { length: length @ 2..=4, .. } => {
+                    deal_rows::<4>(edges, length, chosen, senders)
+                }
+                RowShape::Short { length, .. } => deal_rows::<LONG>(edges, length, chosen, senders),
+                RowShape::Long { bounds } => {
+                    for (bounds, part) in bounds.windows(2).zip(chosen.iter().map(|&it| usize::from(it))) {
+                        senders[part]
+                            .extend_from_slice(&whole.senders[bounds[0] as usize..bounds[1] as usize]);
+                        long_lengths[part].push(bounds[1] - bounds[0]);
                     }
                 }
-                let chosen_length = length * usize::from(is_chosen);
-                (ends, rest) = ([ends[0] + length - chosen_length, ends[1] + chosen_length], &rest[length..]);
             }
         }
         [0, 1].map(|part| {
-            let senders = &senders[part * room..ends[part]];
             let mut view = whole;
-            (view.senders, view.weights) = (senders, &[]);
+            (view.senders, view.weights) = (&senders[part], &[]);
             Block::with_rows(
                 view,
                 class_rows[part],
                 long_lengths[part].iter().copied(),
-                once(0..senders.len()),
+                once(0..view.senders.len()),
             )
         })
     }
@@ -252,6 +250,28 @@ impl Block {
                 weights: &[],
             })
         })
+    }
+}
+
+/// As [`deal`], for rows of one `length`. Each is copied with what follows it up to `COPIED`, because a copy of fixed length is
+/// much the quickest.
+fn deal_rows<const COPIED: usize>(edges: &[u16], length: usize, chosen: &[bool], parts: &mut [Vec<u16>; 2]) {
+    const CHUNK_ROWS: usize = 64;
+    let mut dealt = [0; 2 * CHUNK_ROWS * LONG];
+    let padded_rows = edges.len().saturating_sub(COPIED) / length;
+    for (chosen, first) in chosen[..padded_rows].chunks(CHUNK_ROWS).zip((0..).step_by(CHUNK_ROWS * length)) {
+        let (mut other_end, mut chosen_end) = (0, CHUNK_ROWS * LONG);
+        for (row, &is_chosen) in edges[first..].windows(COPIED).step_by(length).zip(chosen) {
+            let end = select_unpredictable(is_chosen, chosen_end, other_end);
+            dealt[end..end + COPIED].copy_from_slice(row);
+            let chosen_length = length * usize::from(is_chosen);
+            (other_end, chosen_end) = (other_end + length - chosen_length, chosen_end + chosen_length);
+        }
+        parts[0].extend_from_slice(&dealt[..other_end]);
+        parts[1].extend_from_slice(&dealt[CHUNK_ROWS * LONG..chosen_end]);
+    }
+    for (row, &is_chosen) in edges[padded_rows * length..].chunks(length).zip(&chosen[padded_rows..]) {
+        parts[usize::from(is_chosen)].extend_from_slice(row);
     }
 }
 

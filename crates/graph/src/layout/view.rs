@@ -42,15 +42,6 @@ impl Rows {
         self.first as usize..self.end as usize
     }
 
-    /// Takes in the `next` rows if they follow these in the same class, and tells whether they do.
-    pub fn append(&mut self, next: Rows) -> bool {
-        let follows = (self.class, self.end) == (next.class, next.first);
-        if follows {
-            self.end = next.end;
-        }
-        follows
-    }
-
     /// Divides the rows into runs of `count`, of which the last may be shorter.
     #[inline]
     pub fn chunks(self, count: usize) -> impl Iterator<Item = Rows> {
