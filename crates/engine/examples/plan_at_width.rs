@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use lockstep_engine::{OwnGraph, PagedPartition, Pager, Plan, PlanRoom, Succession};
+use lockstep_engine::{Intent, Mirroring, OwnGraph, PagedPartition, Pager, Plan, PlanRoom, Succession};
 use lockstep_generate::Recipe;
 use lockstep_graph::bytes::put_array;
 use lockstep_graph::{Alone, Builder, Chunk, Packed, Partition, Partitioning};
@@ -62,11 +62,11 @@ fn main() {
             };
             let room = PlanRoom { pager: pagers[rank].clone(), working_bytes: 1 << 30, wave_rows: 1 << 26 };
             let (mesh, mut clock) = (&first[rank], Clock::start(rank, row));
-            let mut plan =
-                Plan::agree_to_last(mesh, partitioning.clone(), owners.clone(), own(&owners), &room).unwrap();
-            clock.lap("mirrors");
-            plan.set_sinks_apart(mesh, 50).unwrap();
-            clock.lap("sinks");
+            let intent = Intent { mirroring: Mirroring::Lasting, lumps_sinks_for: 50, input_digest: 0 };
+            let plan =
+                Plan::agree_for(mesh, partitioning.clone(), owners.clone(), own(&owners), intent, &room)
+                    .unwrap();
+            clock.lap("afresh");
             let (mesh, own) = (&second[rank], own(&later_owners));
             let kept = plan.keep().and_then(|kept| kept.fitted_to(&own));
             mesh.barrier().unwrap();

@@ -101,7 +101,7 @@ pub fn take_sink_mask(input: &mut &[u8]) -> Option<((PartitionId, Tape), Vec<u64
     Some((take_run(input)?, take_array(input)?))
 }
 
-/// All mirrors are in the main lane, unless the plan has [set sinks apart](crate::Plan::set_sinks_apart).
+/// All mirrors are in the main lane, unless the plan has [set sinks apart](crate::Intent::lumps_sinks_for).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     Main,

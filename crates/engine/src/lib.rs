@@ -72,7 +72,7 @@ pub use plan::guests::KeptPlan;
 pub use plan::shard::Shard;
 pub use plan::succession::{OwnGraph, Succession};
 pub use plan::vertices::VertexList;
-pub use plan::{Plan, PlanRoom};
+pub use plan::{BuiltEdges, Intent, Mirroring, Plan, PlanRoom};
 pub use properties::RowSender;
 pub use property_table::PropertyTable;
 pub use replay::ReplayLog;

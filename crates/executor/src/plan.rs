@@ -1,7 +1,6 @@
 //! Makes the kind of [`Plan`] that an attempt needs, within the memory budget.
 
-use lockstep_engine::{Error, KeptPlan, OwnGraph, Plan, Result, Succession};
-use lockstep_net::Mesh;
+use lockstep_engine::{BuiltEdges, Error, Intent, KeptPlan, Mirroring, OwnGraph, Plan, Result, Succession};
 use lockstep_protocol::{Attempt, Footprint, Rank, ResumeFrom};
 
 use crate::load::{Partitions, Survey};
@@ -11,7 +10,7 @@ use crate::save::Segments;
 
 /// What a plan is for.
 pub enum Purpose<'a> {
-    /// See [`Plan::agree`] and [`Plan::set_sinks_apart`]. A plan by mirror that `may_last` can be [kept](KeptPlan) for later attempts.
+    /// See [`Plan::agree_for`]. A plan by mirror that `may_last` can be [kept](KeptPlan) for later attempts.
     Supersteps { by_mirror: bool, lumps_sinks_for: u64, may_last: bool },
     /// The vertices come from this final checkpoint, so the member may lack any of its partitions.
     Writing(&'a Segments, &'a ResumeFrom),
@@ -40,11 +39,9 @@ pub fn agree(
     let may_last = matches!(purpose, Purpose::Supersteps { by_mirror: true, may_last: true, .. });
     *kept = kept.take().and_then(|kept| kept.fitted_to(&partitions));
     let holds_edges = matches!(purpose, Purpose::Supersteps { .. });
-    let own_edges =
-        partitions.iter().fold((0, 0), |sums, (_, it)| (sums.0 + it.edges(), sums.1 + it.merged_edges));
     let is_first = mesh.attempt() <= Attempt(1);
     let succession = match (is_first, may_last) {
-        // The check comes last then, so that a member can write its tape while others still build.
+        // The check comes later then, so that a member can write its tape while others still build.
         (true, _) => None,
         (false, true) => Succession::agree(
             mesh,
@@ -73,11 +70,13 @@ pub fn agree(
                 }
                 Ok(of_input(plan))
             } else {
-                let mut plan = match lasts {
-                    true => Plan::agree_to_last(mesh, partitioning, owners, partitions, &room),
-                    false => Plan::agree(mesh, partitioning, owners, partitions, by_mirror, &room),
-                }?;
-                plan.set_sinks_apart(mesh, lumps_sinks_for).map(|()| of_input(plan))
+                let mirroring = match (by_mirror, lasts) {
+                    (false, _) => Mirroring::None,
+                    (true, false) => Mirroring::ForThisAttempt,
+                    (true, true) => Mirroring::Lasting,
+                };
+                let intent = Intent { mirroring, lumps_sinks_for, input_digest };
+                Plan::agree_for(mesh, partitioning, owners, partitions, intent, &room).map(of_input)
             }
         }
         Purpose::Writing(segments, from) => {
@@ -88,20 +87,18 @@ pub fn agree(
             Plan::agree_on_listed(mesh, partitioning, owners, partitions, budget.pager).map(of_input)
         }
     }?;
-    if is_first {
-        check_same_input()?;
-    }
     if holds_edges {
-        check_edges(mesh, survey, &plan, own_edges)?;
+        check_edges(survey, &plan)?;
+    } else if is_first {
+        check_same_input()?;
     }
     plan.signedness = survey.ids.signedness();
     Ok(plan)
 }
 
-/// Compares the edges that all members' partitions hold with those that were read, and with those that the `plan` follows. This
-/// member's hold and have merged the `own` ones.
-fn check_edges(mesh: &Mesh, survey: &Survey, plan: &Plan, own: (u64, u64)) -> Result<()> {
-    let (held, merged) = mesh.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1))?;
+/// Compares the edges that all members' partitions hold with those that were read, and with those that the `plan` follows.
+fn check_edges(survey: &Survey, plan: &Plan) -> Result<()> {
+    let BuiltEdges { held, merged } = plan.built_edges;
     match survey.edges {
         Some(read) if read != held + merged => Err(Error::WrongGraph(format!(
             "{read} edges were read, but the partitions were built of {}",
@@ -134,6 +131,7 @@ mod tests {
     use lockstep_engine::PagedPartition;
     use lockstep_formats::IdsSeen;
     use lockstep_graph::{Alone, Chunk};
+    use lockstep_net::Mesh;
     use lockstep_protocol::{Exchange, PartitionId, Rank, Resources};
 
     use super::*;

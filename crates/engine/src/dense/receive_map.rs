@@ -1,7 +1,7 @@
 //! Where the mirrors of several members meet: at the shard that they are for, or at a relay on the way.
 //!
-//! Invariant: the senders' batches are folded in the order of their [turns](turn_of), whenever they arrive. That is about the
-//! order in which they are sent, so a member that is short of memory can fold most of them as they come, with the same bits.
+//! Invariant: the senders' batches are folded in a fixed order, whenever they arrive. In a fresh plan that is the order of their
+//! [turns](turn_of), which is about that in which they are sent. So a member that is short of memory can fold most of them as they come, with the same bits.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -64,7 +64,7 @@ struct MirrorList {
 /// What the mirrors of each member stand for.
 #[derive(Default)]
 pub(crate) struct ReceiveMaps {
-    /// These are in the order of their turns.
+    /// These are in the order in which they are folded.
     groups: Vec<Group>,
 }
 
@@ -235,6 +235,18 @@ impl ReceiveMaps {
 
     pub fn origins(&self) -> impl Iterator<Item = Origin> {
         self.groups.iter().flat_map(|group| &group.receive_maps).map(|receive_map| receive_map.from)
+    }
+
+    /// Removes the groups that have a run from any origin that `is_named`, and returns them.
+    pub fn take_groups_of(&mut self, is_named: impl Fn(Origin) -> bool) -> ReceiveMaps {
+        let has_named = |group: &mut Group| group.receive_maps.iter().any(|it| is_named(it.from));
+        ReceiveMaps { groups: self.groups.extract_if(.., has_named).collect() }
+    }
+
+    /// The `later` runs are folded after these, whatever their turns.
+    pub fn followed_by(mut self, later: ReceiveMaps) -> ReceiveMaps {
+        self.groups.extend(later.groups);
+        self
     }
 
     /// Gives each sender its `new_rank`.

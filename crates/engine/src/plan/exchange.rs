@@ -23,11 +23,11 @@ const LEAST_PAGE_BYTES: usize = 8 << 10;
 
 /// What becomes of a tape's mirrors.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Mirroring {
+pub enum Mirroring {
     /// Their lists only name vertices, and no tape is written.
     None,
     ForThisAttempt,
-    /// The member also keeps the lists that it has sent.
+    /// A later attempt may [keep](crate::KeptPlan) the plan. The member keeps the lists that it has sent, at a byte or two for each mirror.
     Lasting,
 }
 

@@ -25,6 +25,7 @@ use super::joining::{Edits, OldRuns, Staying};
 use super::outline::{self, Placement};
 use super::shard::Finding;
 use super::shedding::Shedding;
+use super::sinks::Found;
 use super::succession::{Heritage, Offer, OwnGraph, UNCOMBINED_GUESTS_SHARE};
 use super::threads::threads_for;
 use super::{count_mirrors, hub_degrees, new_shards};
@@ -55,7 +56,7 @@ pub struct KeptPlan {
 }
 
 impl Plan {
-    /// Drops the guests, and all that belongs to the attempt. Returns `None` if the plan was not [made to last](Self::agree_to_last),
+    /// Drops the guests, and all that belongs to the attempt. Returns `None` if the plan was not [made to last](Mirroring::Lasting),
     /// or if there is no memory for it.
     pub fn keep(self) -> Option<KeptPlan> {
         let runs =
@@ -97,8 +98,8 @@ impl Plan {
         Some(KeptPlan { home, heritage, pager, shards, waves, relay_buffers, _outside_pages })
     }
 
-    /// Does what [`Self::agree`] and [`Self::set_sinks_apart`] do. All members call this together, with all of their `partitions`, and
-    /// with the plan that they have offered to the `succession`. See [`Self::agree_to_last`] for a plan that `lasts`.
+    /// Does what [`Self::agree_for`] does. All members call this together, with all of their `partitions`, and
+    /// with the plan that they have offered to the `succession`. See [`Mirroring::Lasting`] for a plan that `lasts`.
     pub fn succeed(
         mesh: &Mesh,
         (succession, kept): (&Succession, Option<KeptPlan>),
@@ -154,7 +155,7 @@ impl Plan {
                 failed_reads,
             }),
             ..Plan::with_census(
-                succession.heritage.census,
+                (succession.heritage.census, succession.built_edges),
                 partitioning,
                 succession.owners.clone(),
                 shards,
@@ -162,8 +163,11 @@ impl Plan {
             )?
         };
         if let Some(any_sink) = succession.heritage.any_sink {
-            plan.set_sinks_apart_anyway(
+            let mut found = Found::among(&plan.shards)?;
+            let (masks, ()) = found.reply(mesh, (), |(), ()| ())?;
+            plan.divide(
                 mesh,
+                (found, masks),
                 any_sink,
                 succession.combines_guests || succession.newcomers() > 0,
             )?;

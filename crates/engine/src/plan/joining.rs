@@ -5,7 +5,7 @@
 //! partition. The owner knows the vertices of both runs, so it merges them, and tells the relay where the new mirrors lie in the result.
 //! No id of a run that stays is thus sent or looked at, and a relay need not remember any.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lockstep_graph::Ascending;
@@ -131,11 +131,20 @@ impl Joining<'_> {
     }
 
     /// Gives the `old` runs that stay back to the `shard`, and returns the merges. With its new runs they reach the same vertices as
-    /// before, since the graph has the same edges.
+    /// before, since the graph has the same edges. Only the groups in which a run changes are written again.
     fn at_shard(&self, shard: &mut Shard, old: OldRuns) -> Result<Edits> {
         let (id, mut merges) = (shard.id, Edits::new());
-        let mut join = |new: &ReceiveMaps, old: &ReceiveMaps, lane| {
-            let mut runs = BTreeMap::from_iter(self.staying_runs(old, id, lane)?);
+        let mut join = |new: &ReceiveMaps, mut old: ReceiveMaps, lane| {
+            let (with_new_runs, sender_of) =
+                (BTreeSet::from_iter(new.origins()), |from| self.succession.sender_of(from, id));
+            let changing = old.take_groups_of(|from| {
+                sender_of(from).is_none_or(|sender| {
+                    with_new_runs.contains(&sender.into())
+                        || self.narrowed.lock().contains_key(&(sender, id, lane))
+                })
+            });
+            old.rename(|from| sender_of(from).expect("its group does not change"));
+            let mut runs = BTreeMap::from_iter(self.staying_runs(&changing, id, lane)?);
             new.visit(|from, places| {
                 let run = runs.entry(from).or_default();
                 if run.is_empty() {
@@ -143,13 +152,13 @@ impl Joining<'_> {
                 }
                 merges.insert((from.rank, id, lane), Ascending::new(&merge(run, places)));
             })?;
-            self.receive_maps(runs.into_iter().collect(), lane)
+            Ok::<_, Error>(self.receive_maps(runs.into_iter().collect(), lane)?.followed_by(old))
         };
-        shard.receive_maps = join(&shard.receive_maps, &old.receive_maps, Lane::Main)?;
+        shard.receive_maps = join(&shard.receive_maps, old.receive_maps, Lane::Main)?;
         shard.reached = old.reached;
         if let Some((new, old)) = shard.sinks.take().zip(old.sinks) {
             shard.sinks =
-                Some(Sinks { receive_maps: join(&new.receive_maps, &old.receive_maps, Lane::Sinks)?, ..old });
+                Some(Sinks { receive_maps: join(&new.receive_maps, old.receive_maps, Lane::Sinks)?, ..old });
         }
         Ok(merges)
     }

@@ -33,13 +33,16 @@ use lockstep_program::Signedness;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
 
-use self::census::Census;
-use self::exchange::{Mirroring, Mirrors, exchange_mirrors};
+pub use self::census::BuiltEdges;
+use self::census::{Census, Holdings};
+pub use self::exchange::Mirroring;
+use self::exchange::{Mirrors, exchange_mirrors};
 use self::home::{Home, Lineage};
 use self::outline::Placement;
 pub use self::room::PlanRoom;
 pub(crate) use self::room::{SMALL_WAVE_ROWS, WAVE_ROWS_A_SENDER};
 use self::shard::Finding;
+use self::sinks::{Found, Prospect};
 use crate::calls::VertexLocator;
 use crate::dense::receive_map::MirrorLists;
 use crate::dense::relay::RelayBuffers;
@@ -52,6 +55,17 @@ use crate::{Error, PagedPartition, Pager, PropertyTable, Result, Shard, frames, 
 const LEAST_SHARED_BYTES: usize = 64 << 10;
 /// With fewer edges than this for each member, sharing memory would not repay the two rounds that it takes to agree on.
 const LEAST_EDGES_TO_SHARE: u64 = 1 << 20;
+
+/// What a fresh plan is made for. All members have the same, except that only some of their plans may last.
+#[derive(Clone, Copy)]
+pub struct Intent {
+    pub mirroring: Mirroring,
+    /// Sinks get a lane of their own if that pays for a program that [lumps them](lockstep_program::Program::lumps_sinks_until) in all
+    /// but the last two of so many supersteps.
+    pub lumps_sinks_for: u64,
+    /// The member's partitions were built from an input with this digest. The plan fails unless all have the same.
+    pub input_digest: u64,
+}
 
 pub struct Plan {
     pub(crate) pager: Arc<Pager>,
@@ -75,6 +89,8 @@ pub struct Plan {
     /// The numbers of vertices and of edges in the whole graph.
     pub vertices: u64,
     pub edges: u64,
+    /// All members' partitions were counted for this in the present attempt.
+    pub built_edges: BuiltEdges,
     /// The first partition that has a vertex.
     pub first_occupied: Option<PartitionId>,
     /// Errors name vertices by this. It is unsigned until the caller sets it.
@@ -97,28 +113,21 @@ impl Plan {
         room: &PlanRoom,
     ) -> Result<Plan> {
         let mirroring = if by_mirror { Mirroring::ForThisAttempt } else { Mirroring::None };
-        Plan::agree_afresh(mesh, partitioning, owners, partitions, mirroring, room)
+        let intent = Intent { mirroring, lumps_sinks_for: 0, input_digest: 0 };
+        Plan::agree_for(mesh, partitioning, owners, partitions, intent, room)
     }
 
-    /// As [`Self::agree`] by mirror, for a plan that a later attempt may [keep](crate::KeptPlan). That takes a byte or two for each mirror.
-    pub fn agree_to_last(
+    /// As [`Self::agree`]. One round names the mirrors, and a second takes the census and says which of them lead to sinks.
+    /// If those get a lane, a third passes that on from the relays to their rows.
+    pub fn agree_for(
         mesh: &Mesh,
         partitioning: Arc<Partitioning>,
         owners: Vec<Rank>,
         partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
+        Intent { mirroring, lumps_sinks_for, input_digest }: Intent,
         room: &PlanRoom,
     ) -> Result<Plan> {
-        Plan::agree_afresh(mesh, partitioning, owners, partitions, Mirroring::Lasting, room)
-    }
-
-    fn agree_afresh(
-        mesh: &Mesh,
-        partitioning: Arc<Partitioning>,
-        owners: Vec<Rank>,
-        partitions: Vec<(PartitionId, Arc<PagedPartition>)>,
-        mirroring: Mirroring,
-        room: &PlanRoom,
-    ) -> Result<Plan> {
+        let holdings = Holdings::of(input_digest, partitions.iter().map(|(_, it)| &**it));
         let (by_mirror, failed_reads) = (mirroring != Mirroring::None, room.pager.failed_reads());
         let placement = Placement {
             mesh,
@@ -134,7 +143,14 @@ impl Plan {
         let hub_degrees = &hub_degrees(&placement)?;
         let finding = Finding { partitioning: &partitioning, hub_degrees, pager: &room.pager, by_mirror };
         let shards = new_shards(mesh, partitions, &mut lists, &finding, room)?;
-        Ok(Plan {
+        let mut found = match by_mirror && Prospect::may_pay(lumps_sinks_for) {
+            true => Found::among(&shards)?,
+            false => Found::default(),
+        };
+        let own = (Census::of(&shards), holdings, found.prospect(&shards, lumps_sinks_for));
+        let (masks, (census, holdings, prospect)) =
+            found.reply(mesh, own, |a, b| (a.0.merge(b.0), a.1.merge(b.1), a.2.merge(b.2)))?;
+        let mut plan = Plan {
             main_waves: waves.len(),
             mirrors: count_mirrors(&waves),
             waves,
@@ -146,8 +162,12 @@ impl Plan {
                 arrivals,
                 failed_reads,
             }),
-            ..Plan::of_shards(mesh, partitioning, owners, shards, &room.pager)?
-        })
+            ..Plan::with_census((census, holdings.check()?), partitioning, owners, shards, &room.pager)?
+        };
+        if let Some(any_sink) = prospect.first_sink_if_it_pays() {
+            plan.divide(mesh, (found, masks), any_sink, true)?;
+        }
+        Ok(plan)
     }
 
     /// Returns a plan without mirrors. All members call this together.
@@ -158,12 +178,14 @@ impl Plan {
         shards: Vec<Shard>,
         pager: &Arc<Pager>,
     ) -> Result<Plan> {
-        Plan::with_census(Census::take(mesh, &shards)?, partitioning, owners, shards, pager)
+        let own = (Census::of(&shards), Holdings::of(0, shards.iter().map(|shard| &*shard.partition)));
+        let (census, holdings) = mesh.all_reduce(own, |a, b| (a.0.merge(b.0), a.1.merge(b.1)))?;
+        Plan::with_census((census, holdings.check()?), partitioning, owners, shards, pager)
     }
 
     /// As [`Self::of_shards`], without a round.
     fn with_census(
-        Census { vertices, edges, first_occupied }: Census,
+        (Census { vertices, edges, first_occupied }, built_edges): (Census, BuiltEdges),
         partitioning: Arc<Partitioning>,
         owners: Vec<Rank>,
         shards: Vec<Shard>,
@@ -186,6 +208,7 @@ impl Plan {
             arrivals: 0,
             vertices,
             edges,
+            built_edges,
             first_occupied,
             signedness: Signedness::Unsigned,
             input_digest: 0,

@@ -12,6 +12,8 @@ use lockstep_graph::BLOCK_SENDERS;
 use lockstep_net::Mesh;
 use lockstep_protocol::{PartitionId, Rank};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::lanes;
 use super::shard::{SinkDegrees, Sinks};
@@ -22,45 +24,54 @@ use crate::{Error, PageBuffer, PageKind, Pager, Plan, ReadAhead, Result, Shard, 
 
 /// Dividing a plan takes about as long as two dense supersteps. It is done if it saves the work of this many.
 const LEAST_SAVED_SUPERSTEPS: f64 = 3.0;
+/// The last supersteps follow the edges to sinks too.
+const UNLUMPED_SUPERSTEPS: u64 = 2;
 
 /// For the runs of mirrors in one partition, this has a bit for each that leads to a sink.
 type Replies = (PartitionId, RunMasks);
 
 /// What a member has found out about the sinks of its shards. Each list has an item for each shard.
-struct Found {
+#[derive(Default)]
+pub(super) struct Found {
     sinks: Vec<Vec<u64>>,
     firsts: Vec<Option<u64>>,
     to_senders: Vec<Replies>,
 }
 
-impl Plan {
-    /// Gives sinks their own lane if that pays for a program that [lumps them](lockstep_program::Program::lumps_sinks_until)
-    /// in all but the last two of so many `supersteps`. All members call this together, with the same number and on a plan that has mirrors.
-    pub fn set_sinks_apart(&mut self, mesh: &Mesh, supersteps: u64) -> Result<()> {
-        let skipped = supersteps.saturating_sub(2);
-        if skipped as f64 <= LEAST_SAVED_SUPERSTEPS {
-            return Ok(());
-        }
-        let found = self.find_sinks()?;
-        match self.agree_to_divide(mesh, skipped, &found.to_senders, &found.firsts)? {
-            Some(any_sink) => self.divide(mesh, found, any_sink, true),
-            None => Ok(()),
+/// What some members would gain by a lane for sinks.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Prospect {
+    sink_mirrors: u64,
+    mirrors: u64,
+    /// So many supersteps would skip the lane.
+    skipped: u64,
+    first_sink: Option<u64>,
+}
+
+impl Prospect {
+    /// Whether any graph could repay the division in a job that lumps its sinks for so many `supersteps`.
+    pub fn may_pay(supersteps: u64) -> bool {
+        supersteps.saturating_sub(UNLUMPED_SUPERSTEPS) as f64 > LEAST_SAVED_SUPERSTEPS
+    }
+
+    pub fn merge(self, other: Prospect) -> Prospect {
+        Prospect {
+            sink_mirrors: self.sink_mirrors + other.sink_mirrors,
+            mirrors: self.mirrors + other.mirrors,
+            skipped: self.skipped.min(other.skipped),
+            first_sink: self.first_sink.into_iter().chain(other.first_sink).min(),
         }
     }
 
-    /// Gives sinks their own lane whether or not that pays. All members call this together, and say alike whether relays
-    /// combine any tape of this plan.
-    pub(super) fn set_sinks_apart_anyway(
-        &mut self,
-        mesh: &Mesh,
-        any_sink: u64,
-        is_combined: bool,
-    ) -> Result<()> {
-        self.divide(mesh, self.find_sinks()?, any_sink, is_combined)
+    pub fn first_sink_if_it_pays(&self) -> Option<u64> {
+        let saved_mirrors = self.sink_mirrors as f64 * self.skipped as f64;
+        self.first_sink.filter(|_| saved_mirrors > LEAST_SAVED_SUPERSTEPS * self.mirrors as f64)
     }
+}
 
-    fn find_sinks(&self) -> Result<Found> {
-        let found = parallel_map(&self.shards, |buffer, shard| {
+impl Found {
+    pub fn among(shards: &[Shard]) -> Result<Found> {
+        let found = parallel_map(shards, |buffer, shard| {
             let send_indices = shard.read_send_indices(buffer)?;
             let vertices = mask_from(&Vec::from_iter(send_indices.iter().map(|it| it.degree == 0)));
             Ok(((shard.id, shard.receive_maps.masks(&vertices)?), vertices))
@@ -68,21 +79,50 @@ impl Plan {
         let (to_senders, sinks): (Vec<Replies>, Vec<Vec<u64>>) = found.into_iter().unzip();
         let first_of =
             |(shard, sinks): (&Shard, &Vec<u64>)| Some(shard.ids.get(bits::members(sinks).next()?));
-        let firsts = Vec::from_iter(self.shards.iter().zip(&sinks).map(first_of));
+        let firsts = Vec::from_iter(shards.iter().zip(&sinks).map(first_of));
         Ok(Found { sinks, firsts, to_senders })
     }
 
-    fn divide(
+    pub fn prospect(&self, shards: &[Shard], supersteps: u64) -> Prospect {
+        let runs = shards.iter().flat_map(|shard| shard.receive_maps.mirrors());
+        Prospect {
+            sink_mirrors: self
+                .to_senders
+                .iter()
+                .flat_map(|it| &it.1)
+                .map(|(_, mask)| bits::count(mask))
+                .sum(),
+            mirrors: runs.map(|(_, mirrors)| mirrors as u64).sum(),
+            skipped: supersteps.saturating_sub(UNLUMPED_SUPERSTEPS),
+            first_sink: self.firsts.iter().flatten().copied().min(),
+        }
+    }
+
+    /// Tells the senders which of their mirrors lead to sinks, in a round that also merges all members' notes. The replies take a bit
+    /// for each mirror, so they are sent before it is known whether they will be used.
+    pub fn reply<T: Serialize + DeserializeOwned>(
         &mut self,
         mesh: &Mesh,
-        Found { sinks, firsts, to_senders }: Found,
+        note: T,
+        merge: impl Fn(T, T) -> T,
+    ) -> Result<(Masks, T)> {
+        exchange(mesh, std::mem::take(&mut self.to_senders), note, merge)
+    }
+}
+
+impl Plan {
+    /// Gives sinks their own lane, by the `masks` that the owners have [replied](Found::reply) with. All members call this together, and
+    /// say alike whether relays combine any tape of this plan.
+    pub(super) fn divide(
+        &mut self,
+        mesh: &Mesh,
+        (Found { sinks, firsts, .. }, mut masks): (Found, Masks),
         any_sink: u64,
         is_combined: bool,
     ) -> Result<()> {
-        let mut masks = exchange(mesh, to_senders)?;
         let to_row = self.relay_buffers.divide(&masks, &self.pager)?;
-        if is_combined {
-            masks.extend(exchange(mesh, to_row)?);
+        if is_combined && (2..mesh.members()).contains(&mesh.routes().rows()) {
+            masks.extend(exchange(mesh, to_row, (), |(), ()| ())?.0);
         }
         self.home.iter_mut().try_for_each(|home| home.sent_lists.divide(&masks))?;
         let mut sink_waves = Vec::new();
@@ -114,27 +154,15 @@ impl Plan {
         })
         .map(drop)
     }
-
-    /// Returns the graph's first sink if all members are to divide their plans.
-    fn agree_to_divide(
-        &self,
-        mesh: &Mesh,
-        skipped: u64,
-        replies: &[Replies],
-        firsts: &[Option<u64>],
-    ) -> Result<Option<u64>> {
-        let sink_mirrors: u64 = replies.iter().flat_map(|it| &it.1).map(|(_, mask)| bits::count(mask)).sum();
-        let mirrors: usize =
-            self.shards.iter().flat_map(|shard| shard.receive_maps.mirrors()).map(|(_, it)| it).sum();
-        let own = (sink_mirrors, mirrors as u64, skipped, firsts.iter().flatten().copied().min());
-        let (sink_mirrors, mirrors, skipped, first) = mesh
-            .all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1, a.2.min(b.2), a.3.into_iter().chain(b.3).min()))?;
-        Ok(first.filter(|_| sink_mirrors as f64 * skipped as f64 > LEAST_SAVED_SUPERSTEPS * mirrors as f64))
-    }
 }
 
-/// Runs one round, and returns the replies that this member has received.
-fn exchange(mesh: &Mesh, replies: Vec<Replies>) -> Result<Masks> {
+/// Runs one round, and returns the replies that this member has received, and all members' notes merged.
+fn exchange<T: Serialize + DeserializeOwned>(
+    mesh: &Mesh,
+    replies: Vec<Replies>,
+    note: T,
+    merge: impl Fn(T, T) -> T,
+) -> Result<(Masks, T)> {
     let (masks, mut by_member) = (Mutex::new(BTreeMap::new()), BTreeMap::<Rank, Vec<u8>>::new());
     for (partition, masks) in replies {
         for (to, mask) in masks {
@@ -150,8 +178,10 @@ fn exchange(mesh: &Mesh, replies: Vec<Replies>) -> Result<Masks> {
     };
     let round = mesh.round(&receive);
     by_member.into_iter().try_for_each(|(to, frame)| round.send(to, 0, frame))?;
-    round.finish()?;
-    Ok(masks.into_inner())
+    let merged = |notes: Vec<T>| notes.into_iter().reduce(&merge).expect("this member's is among them");
+    let (second_hop, row) = round.turn(note)?;
+    let all = merged(second_hop.finish(merged(row))?.0);
+    Ok((masks.into_inner(), all))
 }
 
 impl SinkDegrees {

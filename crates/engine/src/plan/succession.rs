@@ -10,7 +10,7 @@ use lockstep_net::{Mesh, Routes};
 use lockstep_protocol::{Attempt, CoordinatorId, PartitionId, Rank};
 use serde::{Deserialize, Serialize};
 
-use super::census::{Census, Renumberings, check_renumberings};
+use super::census::{BuiltEdges, Census, Holdings};
 use super::home::Lineage;
 use super::outline::relay_between;
 use crate::dense::receive_map::Origin;
@@ -46,9 +46,7 @@ pub(super) struct Heritage {
 #[derive(Serialize, Deserialize)]
 struct Note {
     by_attempt: BTreeMap<(Attempt, CoordinatorId), (Heritage, Vec<Offer>)>,
-    /// This is there if they all have the same.
-    input_digest: Option<u64>,
-    renumberings: Renumberings,
+    holdings: Holdings,
 }
 
 impl Note {
@@ -56,9 +54,7 @@ impl Note {
         for (attempt, (heritage, offers)) in other.by_attempt {
             self.by_attempt.entry(attempt).or_insert((heritage, Vec::new())).1.extend(offers);
         }
-        self.input_digest.take_if(|digest| Some(*digest) != other.input_digest);
-        self.renumberings.extend(other.renumberings);
-        self
+        Note { holdings: self.holdings.merge(other.holdings), ..self }
     }
 }
 
@@ -76,6 +72,7 @@ pub struct Succession {
     pub(super) routes: Routes,
     pub(super) owners: Vec<Rank>,
     pub(super) heritage: Heritage,
+    pub(super) built_edges: BuiltEdges,
     pub(super) combines_guests: bool,
     /// Whether a relay buffer or a run that stays may lose mirrors, and whether it may gain any.
     pub(super) narrows: bool,
@@ -106,12 +103,10 @@ impl Succession {
                 .map(|(it, heritage, offer)| (it.attempt, (heritage, vec![offer])))
                 .into_iter()
                 .collect(),
-            input_digest: Some(input_digest),
-            renumberings: partitions.iter().map(|(_, partition)| partition.renumbering()).collect(),
+            holdings: Holdings::of(input_digest, partitions.iter().map(|(_, it)| &**it)),
         };
         let all = mesh.all_reduce(own, Note::merge)?;
-        all.input_digest.ok_or_else(Error::input_changed)?;
-        check_renumberings(&all.renumberings)?;
+        let built_edges = all.holdings.check()?;
         let most = all.by_attempt.into_iter().max_by_key(|(_, (_, offers))| offers.len());
         let Some((attempt, (heritage, offers))) = most else { return Ok(None) };
         let (routes, old) = (mesh.routes(), lineage.filter(|it| it.attempt == attempt));
@@ -130,6 +125,7 @@ impl Succession {
             routes: routes.clone(),
             owners: owners.to_vec(),
             heritage,
+            built_edges,
             combines_guests,
             narrows: with_same_rows.is_none_or(|old| old.combines_guests) || offers.iter().any(|it| it.sheds),
             widens: with_same_rows.is_none() || combines_guests,

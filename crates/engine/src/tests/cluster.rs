@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use super::loader::PlainLoader;
 use super::snapshot::Snapshot;
 use crate::{
-    AnyProgram, Compression, InitialValues, Links, PagedPartition, Pager, Plan, PlanRoom, ProgramInfo,
-    PropertyTable, Result, Settings, Shard, Spill, VertexList, erase,
+    AnyProgram, Compression, InitialValues, Intent, Links, Mirroring, PagedPartition, Pager, Plan, PlanRoom,
+    ProgramInfo, PropertyTable, Result, Settings, Shard, Spill, VertexList, erase,
 };
 
 const PARTITIONS: u32 = 12;
@@ -135,7 +135,19 @@ impl Cluster<'_> {
                         &room.pager,
                     )?
                 }
-                None => Plan::agree(mesh, partitioning, owners, own, combine && !settle, &room)?,
+                None => {
+                    let mirroring =
+                        if combine && !settle { Mirroring::ForThisAttempt } else { Mirroring::None };
+                    let lumps_sinks_for = if self.sets_sinks_apart { u64::MAX } else { 0 };
+                    Plan::agree_for(
+                        mesh,
+                        partitioning,
+                        owners,
+                        own,
+                        Intent { mirroring, lumps_sinks_for, input_digest: 0 },
+                        &room,
+                    )?
+                }
                 Some(lists) => {
                     let decode = |(id, partition): (PartitionId, _)| {
                         VertexList::decode(
@@ -150,7 +162,6 @@ impl Cluster<'_> {
                     Plan::agree_on_vertex_lists(mesh, partitioning, owners, lists, &room.pager)?
                 }
             };
-            plan.set_sinks_apart(mesh, if self.sets_sinks_apart { u64::MAX } else { 0 })?;
             if let Some(message_bytes) = self.shared_message_bytes {
                 assert!(plan.share_memory_from(mesh, message_bytes, usize::MAX, 0)? > 0);
             }

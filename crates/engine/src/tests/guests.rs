@@ -18,8 +18,8 @@ use super::sinks::{Linear, graphs};
 use super::snapshot::Snapshot;
 use super::{Components, Erratic, program, scramble, serial};
 use crate::{
-    AnyProgram, Compression, Error, KeptPlan, OwnGraph, PagedPartition, Pager, Plan, PlanRoom, Result,
-    Settings, Spill, Succession, erase,
+    AnyProgram, Compression, Error, Intent, KeptPlan, Mirroring, OwnGraph, PagedPartition, Pager, Plan,
+    PlanRoom, Result, Settings, Spill, Succession, erase,
 };
 
 const PARTITIONS: u32 = 48;
@@ -244,10 +244,11 @@ impl Job {
         let mut plan = match succession {
             Some(succession) => Plan::succeed(mesh, (&succession, kept), partitioning, own, true, &room)?,
             None => {
-                let mut plan = Plan::agree_to_last(mesh, partitioning, owners.to_vec(), own, &room)?;
                 // A program that lumps its sinks has no weights, so a divided tape keeps none.
                 let may_lump = self.program.program_info().weights == Weights::Ignored;
-                plan.set_sinks_apart(mesh, if may_lump { u64::MAX } else { 0 }).map(|()| plan)?
+                let lumps_sinks_for = if may_lump { u64::MAX } else { 0 };
+                let intent = Intent { mirroring: Mirroring::Lasting, lumps_sinks_for, input_digest: 0 };
+                Plan::agree_for(mesh, partitioning, owners.to_vec(), own, intent, &room)?
             }
         };
         let relayed_mirrors = plan.relay_buffers.send_map_mirrors().map(|(_, mirrors)| mirrors).sum();

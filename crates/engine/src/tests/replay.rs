@@ -19,8 +19,8 @@ use super::sinks::{Linear, graphs};
 use super::snapshot::Snapshot;
 use super::{program, scramble, serial};
 use crate::{
-    AnyProgram, Compression, Computation, Error, PagedPartition, Pager, Plan, PlanRoom, ReplayLog, Result,
-    Settings, Spill, erase,
+    AnyProgram, Compression, Computation, Error, Intent, Mirroring, PagedPartition, Pager, Plan, PlanRoom,
+    ReplayLog, Result, Settings, Spill, erase,
 };
 
 type Partitions = Vec<(PartitionId, Arc<PagedPartition>)>;
@@ -173,9 +173,16 @@ impl<'a> Job<'a> {
             .flat_map(|(rank, it)| it.partitions.iter().map(move |it| (it.0, Rank(rank))));
         let owners = BTreeMap::from_iter(held).into_values().collect();
         let room = PlanRoom { pager: worker.pager.clone(), working_bytes: 1 << 30, wave_rows: 400 };
-        let mut plan =
-            Plan::agree(mesh, self.partitioning.clone(), owners, worker.partitions.clone(), true, &room)?;
-        plan.set_sinks_apart(mesh, self.program.program_info().lumps_sinks_until * 100)?;
+        let lumps_sinks_for = self.program.program_info().lumps_sinks_until * 100;
+        let intent = Intent { mirroring: Mirroring::ForThisAttempt, lumps_sinks_for, input_digest: 0 };
+        let mut plan = Plan::agree_for(
+            mesh,
+            self.partitioning.clone(),
+            owners,
+            worker.partitions.clone(),
+            intent,
+            &room,
+        )?;
         plan.share_memory_from(mesh, 8, usize::MAX, 0)?;
         Ok(Arc::new(plan))
     }
