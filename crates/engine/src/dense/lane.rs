@@ -183,3 +183,53 @@ pub(crate) fn mask_from(flags: &[bool]) -> Vec<u64> {
 pub(crate) fn look_up(words: &[u64], lows: &[u16], flags: &mut Vec<bool>) {
     flags.extend(lows.iter().map(|&low| bits::contains(words, low.into())));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::scramble;
+
+    #[test]
+    fn places_beyond_16_bits_get_the_numbers_that_counting_gives() {
+        for (count, sinks_of_8, named_of_8) in
+            [(300_000, 2, 8), (262_144, 7, 1), (140_001, 0, 3), (131_072, 8, 8)]
+        {
+            let is_sink = Vec::from_iter((0..count).map(|place| scramble(place as u64) % 8 < sinks_of_8));
+            let places =
+                Vec::from_iter((0..count as u32).filter(|&it| scramble(!u64::from(it)) % 8 < named_of_8));
+            let mut counts = [0; 2];
+            let counted = Vec::from_iter(is_sink.iter().map(|&is_sink| {
+                counts[usize::from(is_sink)] += 1;
+                counts[usize::from(is_sink)] - 1
+            }));
+            let (mask, same) = (mask_from(&is_sink), Vec::from_iter(0..count));
+            let by_mirror = Division::of_mirrors(&mask, count);
+            assert_eq!(LANES.map(|lane| by_mirror.len_of(lane)), counts);
+            for (division, numbers) in [(by_mirror, counted), (Division::of_vertices(&mask, count), same)] {
+                let (mut divided, mut found) = (Divided::default(), [Vec::new(), Vec::new()]);
+                for same in places.chunk_by(|a, b| a >> 16 == b >> 16) {
+                    let lows = Vec::from_iter(same.iter().map(|&place| place as u16));
+                    let stretches = division.divide(same[0] as usize >> 16, &lows, &mut divided);
+                    for ((found, lows), stretches) in found.iter_mut().zip(&divided.lows).zip(stretches) {
+                        for Stretch { high, len } in stretches {
+                            found.extend(
+                                lows[found.len()..][..len].iter().map(|&low| high << 16 | usize::from(low)),
+                            );
+                        }
+                    }
+                }
+                let named = places.iter().map(|&place| (is_sink[place as usize], numbers[place as usize]));
+                assert!(divided.leads_to_sink.into_iter().eq(named.clone().map(|it| it.0)));
+                let in_lane = |lane| Vec::from_iter(named.clone().filter(|it| it.0 == lane).map(|it| it.1));
+                assert!(found == [false, true].map(in_lane), "{count} places");
+            }
+        }
+    }
+
+    #[test]
+    fn a_mask_with_a_bit_beyond_its_run_is_refused() {
+        let run = (PartitionId(3), Tape::Home);
+        let fits = |mirrors| mask_of(&Masks::from([(run, vec![0, 1 << 5])]), run, mirrors).is_ok();
+        assert_eq!([64, 69, 70, 128, 129].map(fits), [false, false, true, true, false]);
+    }
+}

@@ -46,7 +46,7 @@ use crate::{Compression, Error};
 
 const VERTICES: u64 = 3000;
 
-fn scramble(bits: u64) -> u64 {
+pub(crate) fn scramble(bits: u64) -> u64 {
     let product = bits.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (product ^ (product >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 8
 }
