@@ -213,6 +213,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 
 ## Measuring
 
+- [less-for-each-worker](less-for-each-worker.md): What the work on speed after 0.3.0 gained on 8 and on 100 machines, and what stands in the way.
 - [baseline](baseline.md): Later versions are timed in turn with `d119af3`, through the public commands alone.
 - [one-machine-after-the-fixes](one-machine-after-the-fixes.md): Beside `923f5424`, the main job is as fast without faults, and takes 0.93 of the time with three losses.
 - [profile](profile.md): Later work had cost the main job no time in the clear, so only loading and shutting down were made quicker. A second profile led to prefetching while loading.
