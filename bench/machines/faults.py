@@ -71,6 +71,8 @@ def faults_of(options: argparse.Namespace, scenario: str) -> list[Fault]:
         "main": [Fault(kill, "loading"), Fault(freeze, "running"), Fault(kill, "writing")],
         "pause": [Fault(freeze, "running", wakes=True)],
         "one": [Fault(kill, "running")],
+        "early": [Fault(kill, "loading")],
+        "frozen": [Fault(freeze, "running")],
         "two": [Fault(kill, "running", LATE_SUPERSTEP)] * 2,
         "ten": [Fault(kill, "running")] * 10,
         "quarter": [Fault(kill, "running", LATE_SUPERSTEP)] * max(len(options.machines) // 4, 1),

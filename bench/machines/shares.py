@@ -36,7 +36,8 @@ def verify_own_share(options, gateway, job_id, job):
     index = options.machines.index(options.host)
     cache = options.cache or options.scratch / "answers"
     # Of emulated machines, which share a cache and a binary, only the first computes the base graph's ranks.
-    words = ["flock", shutil.which(options.binary), "nice", options.binary, "verify", job.program, *job.options]
+    verifier = options.verifier or options.binary
+    words = ["flock", shutil.which(verifier), "nice", verifier, "verify", job.program, *job.options]
     words += ["--iterations", options.iterations or job.iterations] if job.iterations else []
     words += ["--input", options.verify_input, "--output", f"s3://answers/{job_id}", "--cache", cache]
     words += ["--share", f"{index}/{len(options.machines)}"]

@@ -28,7 +28,7 @@ JOBS = {
     "checksum": Job("checksum", 3),
     # The driver chooses enough iterations for the zombie to wake before the end.
     "pause": Job("checksum", scenario="pause"),
-    **{scenario: Job("pagerank", 50, scenario) for scenario in ["one", "two", "ten", "quarter", "lean"]},
+    **{scenario: Job("pagerank", 50, scenario) for scenario in ["one", "early", "frozen", "two", "ten", "quarter", "lean"]},
     "duplicates": Job("wcc", scenario="two-early"),
     "wcc": Job("wcc"),
     "sssp": Job("sssp"),
