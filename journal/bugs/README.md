@@ -766,6 +766,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [One reply that ignores its range evicts a worker](one-ignored-range-evicts-a-worker.md)
 - [A field called `items` failed the job](a-field-called-items-failed-the-job.md)
 - [A list whose weights began late was told to leave out `--min-weight`](late-weights-are-told-to-drop-the-least-weight.md)
 - [`to_spark` opened a part as if to read its rows](to-spark-opens-a-part-as-for-its-rows.md)

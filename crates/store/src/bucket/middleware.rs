@@ -131,7 +131,7 @@ impl RetryingService {
 
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (server, began, mut pause) = (&self.middleware.server, Instant::now(), FIRST_PAUSE);
-        let mut _holds_duplicates_back = None;
+        let (mut _holds_duplicates_back, mut has_ignored_range) = (None, false);
         loop {
             let mut reply = self.send_to_region(&request).await?;
             // A HEAD that is denied is repeated as a GET, whose reply has the provider's own words.
@@ -142,8 +142,11 @@ impl RetryingService {
                     format!("this machine's clock is {minutes} minutes off, and the server says {said}");
                 return Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why)));
             }
-            if let Some(rejection) = Rejection::by_status(&request, &reply) {
-                return Err(rejection.into());
+            match Rejection::by_status(&request, &reply) {
+                // A server that cannot serve a range of this object says so again.
+                Some(Rejection::Range) if !std::mem::replace(&mut has_ignored_range, true) => continue,
+                Some(rejection) => return Err(rejection.into()),
+                None => {}
             }
             let is_bare = is_bare(&reply);
             let mut is_busy = BUSY_STATUSES.contains(&reply.status().as_u16());

@@ -273,6 +273,21 @@ fn google_is_asked_for_the_stored_bytes_of_an_encoded_object() {
 }
 
 #[test]
+fn a_range_that_is_ignored_once_is_asked_for_again() {
+    let headers = "ETag: \"1\"\r\nLast-Modified: Mon, 01 Jan 2001 00:00:00 GMT";
+    let has_ignored = std::sync::atomic::AtomicBool::new(false);
+    let endpoint = serve(move |request| {
+        match request.contains("range: ") && has_ignored.swap(true, std::sync::atomic::Ordering::Relaxed) {
+            true => (format!("206 Partial\r\nContent-Range: bytes 2-5/6\r\n{headers}"), "pack".into()),
+            false => (format!("200 OK\r\n{headers}"), "unpack".into()),
+        }
+    });
+    let (store, mut bytes) = (s3(&endpoint, &[]).unwrap(), Vec::new());
+    store.read_range(&store.head("edges").unwrap(), 2..6, &mut bytes).unwrap();
+    assert_eq!(bytes, b"pack");
+}
+
+#[test]
 fn the_variables_of_azures_own_tools_are_read() {
     let (sender, requests) = mpsc::channel();
     let endpoint = serve(move |request| {
