@@ -67,6 +67,7 @@ impl Mesh {
             changed: Condvar::new(),
             rounds: AtomicU32::new(0),
             sent_bytes: AtomicU64::new(0),
+            waited_micros: AtomicU64::new(0),
             waiting_since: Mutex::new(None),
         }));
         let (dialler, keeper, earlier) = (mesh.0.clone(), mesh.0.clone(), earlier.map(|it| it.0.clone()));
@@ -218,6 +219,11 @@ impl Mesh {
     pub fn measurements(&self) -> Vec<LinkUse> {
         let micros = |index: usize| self.0.neighbours[index].awaited_micros.load(Ordering::Relaxed);
         self.0.transport.measurements(|index| Duration::from_micros(micros(index)))
+    }
+
+    /// Returns for how long this member's rounds have had nothing to do but wait for peers. Any thread may ask.
+    pub fn waited(&self) -> Duration {
+        Duration::from_micros(self.0.waited_micros.load(Ordering::Relaxed))
     }
 
     /// Begins the count of [`LinkUse::awaited`] again.

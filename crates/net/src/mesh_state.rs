@@ -55,6 +55,7 @@ pub(crate) struct Shared {
     pub(crate) changed: Condvar,
     pub rounds: AtomicU32,
     pub sent_bytes: AtomicU64,
+    pub waited_micros: AtomicU64,
     /// Set while this member can do nothing more in a round without its neighbours.
     pub waiting_since: Mutex<Option<Instant>>,
 }

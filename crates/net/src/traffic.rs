@@ -216,6 +216,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             }
             let waited = self.mesh.transport.poll(self.mesh.timers().reply_delay());
             reader.waited += waited;
+            self.mesh.waited_micros.fetch_add(waited.as_micros() as u64, Ordering::Relaxed);
             for neighbour in self.mesh.neighbours.iter().filter(|it| it.is_awaited.load(Ordering::Relaxed)) {
                 neighbour.awaited_micros.fetch_add(waited.as_micros() as u64, Ordering::Relaxed);
             }

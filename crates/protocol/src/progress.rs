@@ -262,6 +262,8 @@ pub struct Share {
     pub coded_edges: u64,
     /// The whole time that it has taken to read those edges, without its waits for other readers.
     pub reading: Duration,
+    /// The part of this attempt's renumbering for which the member has waited for peers.
+    pub blocked_in_renumbering: Duration,
     /// The memory that this member needs for its partitions, once known.
     pub footprint: Option<Footprint>,
     pub links: u32,

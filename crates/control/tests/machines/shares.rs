@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState::Loading;
-use lockstep_protocol::{Activity, EventKind, Footprint, JobSpec, Reply, Request};
+use lockstep_protocol::{Activity, EventKind, Footprint, JobSpec, LinkUse, Rank, Reply, Request, Transit};
 
 use crate::world::*;
 
@@ -248,4 +248,39 @@ fn a_slow_machine_is_relieved_without_waiting_for_one_that_has_recovered_to_take
         job.run(SECOND);
     }
     assert!(job.share(9) < 13 && job.share(3) < 13, "{} and {}", job.share(9), job.share(3));
+}
+
+/// Forty machines read alike and then renumber for half a minute. The median one is busy for a fifth of that time. The function
+/// gives how many times as long a machine is busy, and how many times as many bytes it moves.
+fn renumbering(of_machine: fn(usize) -> (f64, u64)) -> ComputingJob {
+    let mut job = loading(40, spec("out", 40));
+    job.start_time = 100 * SECOND;
+    job.run(11 * SECOND);
+    for second in 1..=30 {
+        for (&worker, executor) in &mut job.world.executors {
+            let ((busy, bytes), progress) = (of_machine(worker), &mut executor.progress);
+            progress.own.timing.activity_micros[Activity::Regions as usize] += 1_000_000;
+            progress.own.blocked_in_renumbering += SECOND.mul_f64(1.0 - busy / 5.0);
+            let transit = Transit { bytes: (bytes * second) << 20, micros: 1000 * second };
+            progress.links = vec![LinkUse {
+                peer: Rank(u32::from(executor.rank == Rank(0))),
+                to_peer: transit,
+                from_peer: transit,
+                packets: Default::default(),
+                awaited: Duration::ZERO,
+            }];
+        }
+        job.world.run(SECOND);
+    }
+    job
+}
+
+#[test]
+fn a_machine_that_holds_a_renumbering_up_leaves_unless_it_has_more_to_do_or_is_only_somewhat_slow() {
+    let mut job = renumbering(|machine| (if machine == 3 { 2.5 } else { 1.0 }, 1));
+    assert_eq!((counts(&mut job), job.share(3), job.world.status().state), ((1, 1), 0, Loading));
+    let mut job = renumbering(|machine| if machine == 3 { (4.5, 4) } else { (1.0, 1) });
+    assert_eq!((counts(&mut job), job.share(3)), ((1, 0), 16));
+    let mut job = renumbering(|machine| (if machine == 3 { 1.9 } else { 1.0 }, 1));
+    assert_eq!((counts(&mut job), job.share(3)), ((1, 0), 16));
 }

@@ -58,6 +58,8 @@ pub struct State {
     pub member: Member,
     /// What the computation is doing, and up to when that is counted in the progress.
     pub activity: Option<(Activity, Instant)>,
+    /// The waits of the current mesh that had passed by then.
+    counted_waits: Duration,
     /// Goes with the next report, whatever attempt that is of, and ends the process.
     last_words: Option<FailureReason>,
     current: Option<Arc<Peers>>,
@@ -77,11 +79,16 @@ impl State {
 
     /// Brings the time of the current activity up to date, so that it counts even if it never ends.
     pub fn count_activity(&mut self) {
+        let waits = self.current.as_ref().map(|it| it.mesh.waited()).unwrap_or_default();
+        let waited = waits.saturating_sub(std::mem::replace(&mut self.counted_waits, waits));
         if let Some((activity, counted_to)) = &mut self.activity {
             let since = std::mem::replace(counted_to, Instant::now());
             let attempt = self.member.progress().attempt;
-            let timing = &mut self.member.progress_of(attempt).expect("it is the current one").own.timing;
-            timing.activity_micros[*activity as usize] += (*counted_to - since).as_micros() as u64;
+            let own = &mut self.member.progress_of(attempt).expect("it is the current one").own;
+            own.timing.activity_micros[*activity as usize] += (*counted_to - since).as_micros() as u64;
+            if matches!(activity, Activity::Regions) {
+                own.blocked_in_renumbering += waited;
+            }
         }
     }
 }
@@ -113,6 +120,7 @@ impl ControlChannel {
         let state = State {
             member: Member::new(job.clone()),
             activity: None,
+            counted_waits: Duration::ZERO,
             last_words: None,
             current: None,
             taken: false,

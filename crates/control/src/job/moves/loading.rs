@@ -1,6 +1,7 @@
 //! When an attempt that is still loading is given up for one with better shares. What has been read stays in the spools.
 //!
-//! Reading shows how fast each machine's cores and link are, and shares cost least to change before anything is built.
+//! Reading shows how fast each machine's cores and link are, and shares cost least to change before anything is built. A renumbering
+//! keeps all cores busy for far longer, and so shows the slow hosts that reading does not.
 //!
 //! Nobody knows when lost machines will be replaced, so a job never waits for them if the survivors can hold its graph. If they
 //! come while the survivors still load, waiting would have been quicker, and a restart then loses nothing against having waited.
@@ -23,6 +24,9 @@ use crate::membership::WAVE_GAP;
 /// After a shorter load a move is cheap too, and users see no rollback.
 const LEAST_LOADING: Duration = Duration::from_secs(45);
 
+/// Some steps of a renumbering are a few members' work, so it is judged only after so long.
+const LEAST_RENUMBERING: Duration = Duration::from_secs(10);
+
 /// All that follows the reading is expected to take this many times as long. The main job's took two to five times.
 const REST_OF_JOB: f64 = 3.0;
 
@@ -43,7 +47,6 @@ pub(super) fn reshare(placer: &Placer, has_explained: &mut bool) -> Option<Chang
     let readers_done = attempt.progresses().filter(has_read).count();
     if record.spec.repeatable
         || record.tally.loaded
-        || record.tally.status.moves > 0
         || attempt.plan().resume_from.is_some()
         || attempt.furthest().is_some()
         || attempt.is_inherited()
@@ -53,20 +56,33 @@ pub(super) fn reshare(placer: &Placer, has_explained: &mut bool) -> Option<Chang
     }
     // The next attempt keeps the links and what has been read.
     let phases @ Phases { survey, regions, shuffle, build, plan, .. } = attempt.phases();
+    // The reading and the renumbering may each change the shares once.
+    let is_renumbering = regions >= LEAST_RENUMBERING.as_secs_f64() && shuffle == 0.0;
+    if record.tally.status.moves > u32::from(is_renumbering) {
+        return None;
+    }
     let restart = LEAST_COST.max(RESTART_PER_MEMBER * attempt.members().len() as u32).as_secs_f64();
     let (read, cost) = (reading_seconds(&phases), restart + survey + regions + shuffle + build + plan);
     // The loads are those of the last member, where a usual one has 1. What a member has read and then `shed` crosses its link again.
     let pays = |present: f64, next: f64, shed: f64| {
         let gain = 1.0 - next.max(LAST_OF_EQUALS) / present;
-        gain >= LEAST_GAIN_FOR_UNEVEN_SHARES && (gain * REST_OF_JOB - shed) * read > cost
+        let judged = if is_renumbering { read + regions } else { read };
+        gain >= LEAST_GAIN_FOR_UNEVEN_SHARES && gain * REST_OF_JOB * judged - shed * read > cost
     };
-    let (cores, reading) = (slowness::of_cores(attempt, None), slowness::of_reading(attempt));
     let by_rank = |figures: &[f64], tolerance| {
         Vec::from_iter(
             attempt.machines().iter().map(|&it| round_to(1.0, figures[it as usize].max(1.0), tolerance)),
         )
     };
-    let (cores, reading) = (by_rank(&cores, TOLERANCE), by_rank(&reading, READING_TOLERANCE));
+    if is_renumbering {
+        // Much of this work follows what a member has read, so a smaller share alone would not help.
+        let cores = by_rank(&slowness::of_renumbering(attempt), TOLERANCE);
+        let worst = cores.iter().copied().fold(1.0, f64::max);
+        let change = pays(worst, 1.0, 0.0).then(|| best_shares(placer, &cores, &cores, &pays))?;
+        return change.filter(|it| !it.leavers.is_empty());
+    }
+    let cores = by_rank(&slowness::of_cores(attempt, None), TOLERANCE);
+    let reading = by_rank(&slowness::of_reading(attempt), READING_TOLERANCE);
     let slownesses = Vec::from_iter(cores.iter().zip(&reading).map(|(it, &reading)| it.max(reading)));
     let [at_coding, at_reading] = [&cores, &reading].map(|it| it.iter().copied().fold(1.0, f64::max));
     let worst = at_coding.max(at_reading);

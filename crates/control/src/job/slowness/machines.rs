@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lockstep_net::Hop;
-use lockstep_protocol::{LinkUse, MachineHistory, Phase, Rank};
+use lockstep_protocol::{Activity, LinkUse, MachineHistory, Phase, Rank};
 
 use crate::job::attempt::LiveAttempt;
 use crate::job::pace::median;
@@ -79,6 +79,23 @@ pub(in crate::job) fn of_reading(attempt: &LiveAttempt) -> Vec<f64> {
     let usual = median(sums.iter().map(|it| it[1]).collect());
     let each = |[seconds, edges]: &[f64; 2]| seconds / edges.max(usual * LEAST_READ_SHARE);
     relative(sums.iter().map(|sum| if usual >= LEAST_READ_EDGES { each(sum) } else { 1.0 }).collect())
+}
+
+/// Returns by machine for how long its members have been busy in this attempt's renumbering, where the median machine has 1.
+/// As in a superstep, a machine is slow only if it takes longer both for a partition and for a byte on its links.
+pub(in crate::job) fn of_renumbering(attempt: &LiveAttempt) -> Vec<f64> {
+    let (mut sums, held) = (vec![[0.0; 3]; attempt.machine_count()], attempt.partition_counts());
+    for (rank, work) in attempt.reports() {
+        let [seconds, partitions, bytes] = &mut sums[attempt.machines()[rank.index()] as usize];
+        let own = &work.progress.own;
+        let whole = Duration::from_micros(own.timing.activity_micros[Activity::Regions as usize]);
+        *seconds += whole.saturating_sub(own.blocked_in_renumbering).as_secs_f64();
+        *partitions += f64::from(held[rank.index()]);
+        *bytes +=
+            work.progress.links.iter().map(|it| it.to_peer.bytes + it.from_peer.bytes).sum::<u64>() as f64;
+    }
+    let per = |unit: usize| relative(sums.iter().map(|it| it[0] / it[unit].max(1.0)).collect());
+    per(1).into_iter().zip(per(2)).map(|(a, b)| median(vec![1.0, a, b])).collect()
 }
 
 /// Returns by machine the seconds for which the median other machine has waited for it, or nothing if none has links.

@@ -3,5 +3,5 @@
 mod machines;
 mod windows;
 
-pub(super) use self::machines::{TOLERANCE, by_machine, of_cores, of_reading, round_to};
+pub(super) use self::machines::{TOLERANCE, by_machine, of_cores, of_reading, of_renumbering, round_to};
 pub(super) use self::windows::{Speed, Window, Windows, have_lasted};
