@@ -10,6 +10,7 @@ mod error;
 mod handshake;
 mod identity;
 mod introduction;
+mod records;
 mod secret;
 mod sockets;
 mod stream;
