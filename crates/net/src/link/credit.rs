@@ -24,6 +24,9 @@ pub struct Budget {
     /// Each link may always send this far beyond what has been taken from it.
     pub standing_bytes: u64,
     in_flight_bytes: u64,
+    /// This is the budget while there is one sender. Its link may be the only one that carries anything to the whole machine, and so
+    /// must be able to fill the machine's own.
+    lone_bytes: u64,
     most_senders: u64,
     /// The most that may be in flight, or have arrived and not been taken.
     buffer_bytes: u64,
@@ -52,7 +55,8 @@ impl Budget {
         let share = (MACHINE_IN_FLIGHT_BYTES / workers as u64).max(2 * LEAST_LINK_IN_FLIGHT_BYTES);
         let budget = Budget::new(links as u64, share.min(buffer_bytes), buffer_bytes);
         // A machine's only worker polls seldom, so its peers get further without a grant.
-        Budget { standing_bytes: budget.standing_bytes * if workers == 1 { 2 } else { 1 }, ..budget }
+        let standing_bytes = budget.standing_bytes * if workers == 1 { 2 } else { 1 };
+        Budget { standing_bytes, lone_bytes: (MACHINE_IN_FLIGHT_BYTES / 2).min(buffer_bytes), ..budget }
     }
 
     /// Returns how often the links must be polled while they are busy, so that the budget allows 1 GB/s. Polling more
@@ -65,6 +69,7 @@ impl Budget {
         Budget {
             standing_bytes: (in_flight_bytes / 2 / links.max(1)).max(LEAST_STANDING_BYTES),
             in_flight_bytes,
+            lone_bytes: in_flight_bytes,
             most_senders: links.clamp(1, SENDERS_AT_ONCE),
             buffer_bytes,
         }
@@ -78,8 +83,9 @@ impl Budget {
     pub fn grant(&self, group: &mut Demand, link: Demand, is_starved: bool) -> u64 {
         let needed = if is_starved { link.next_frame_bytes } else { 0 };
         let free = self.buffer_bytes.saturating_sub(group.held_bytes + group.in_flight_bytes);
-        let share = self.in_flight_bytes / (group.senders + 1).min(self.most_senders);
-        let bytes = (self.in_flight_bytes.saturating_sub(group.in_flight_bytes))
+        let in_flight_bytes = self.in_flight_bytes.max(self.lone_bytes / group.senders.max(1));
+        let share = in_flight_bytes / (group.senders + 1).min(self.most_senders);
+        let bytes = (in_flight_bytes.saturating_sub(group.in_flight_bytes))
             .min(share.max(LEAST_LINK_IN_FLIGHT_BYTES).saturating_sub(link.in_flight_bytes))
             .min(free.max(needed))
             .min(link.ungranted_bytes);
@@ -108,12 +114,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_lone_sender_gets_half_of_the_budget_and_one_of_many_an_eighth() {
+    fn a_lone_sender_gets_a_quarter_of_the_machines_budget_and_one_of_many_an_eighth_of_the_workers() {
         let (budget, link) = (
             Budget::between_machines(12, 4, 32 << 20),
             Demand { ungranted_bytes: 1 << 30, ..Demand::default() },
         );
         let granted = |senders| budget.grant(&mut Demand { senders, ..Demand::default() }, link, false);
-        assert_eq!([1, 3, 12].map(granted), [2 << 20, 1 << 20, 512 << 10]);
+        assert_eq!([1, 3, 12].map(granted), [4 << 20, 1 << 20, 512 << 10]);
     }
 }
