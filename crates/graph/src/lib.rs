@@ -22,6 +22,7 @@ pub use compact::strings::{StringCursor, Strings, common_prefix};
 pub use compact::words;
 pub use cut::choose::{Communicator, Resample};
 pub use cut::hubs::Hubs;
+pub use cut::mix::even_order;
 pub use cut::partitioning::Partitioning;
 pub use cut::sample::{Sample, Sampler};
 pub use layout::block::{BLOCK_SENDERS, Block};

@@ -106,7 +106,7 @@ impl Loader {
         let layout = Layout { both_ways: layout.both_ways || job.is_undirected(), ..layout };
         let (scratch, segments) =
             (resources.scratch.clone(), save::Segments::new(&job, resources, store.clone()));
-        let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout.both_ways, budget);
+        let spools = Spools::new(job.clone(), store.clone(), scratch, weights, layout, budget);
         let fragments = Fragments::new(resources.scratch.clone());
         let evictor = SpoolEvictor::start(spools.by_split(), fragments.clone(), budget);
         evictor.serve(|| false);

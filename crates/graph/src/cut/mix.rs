@@ -14,12 +14,11 @@ const RUN: usize = 16;
 
 /// Returns the ranges, whose `edges` and `vertices` are in id order, in the order of their partitions' numbers.
 pub fn order(edges: &[u64], vertices: &[u64], is_interleaved: bool) -> Vec<usize> {
-    let mut order: Vec<usize> = (0..edges.len()).collect();
     // Neighbouring ranges share edges, so they are parted only if that is needed.
     if unevenness(edges) <= 1.1 && unevenness(vertices) <= 1.3 {
-        order.sort_by_key(|&range| if is_interleaved { range * 2 % edges.len() } else { range });
-        return order;
+        return even_order(edges.len(), is_interleaved);
     }
+    let mut order: Vec<usize> = (0..edges.len()).collect();
     let most = edges.iter().copied().max().unwrap_or(0).max(1);
     let mut kinds: BTreeMap<u64, Vec<usize>> = BTreeMap::new();
     order.iter().for_each(|&range| kinds.entry(edges[range] * 4 / most).or_default().push(range));
@@ -30,6 +29,13 @@ pub fn order(edges: &[u64], vertices: &[u64], is_interleaved: bool) -> Vec<usize
             .for_each(|(nth, &range)| places[range] = (f64::from(nth) + 0.5) / ranges.len() as f64);
     }
     order.sort_by(|&a, &b| f64::total_cmp(&places[a], &places[b]));
+    order
+}
+
+/// Returns what [`order`] does for so many `ranges` that are alike.
+pub fn even_order(ranges: usize, is_interleaved: bool) -> Vec<usize> {
+    let mut order = Vec::from_iter(0..ranges);
+    order.sort_by_key(|&range| if is_interleaved { range * 2 % ranges } else { range });
     order
 }
 

@@ -6,12 +6,13 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use lockstep_graph::even_order;
 use lockstep_protocol::Rank;
 
 use super::Claims;
 
 /// Returns the splits that `own` answers for, ascending: those that it has `spooled` (unless a lower rank has too),
-/// and a share of those that nobody has, in proportion to its partitions. The `owners` are those of the partitions.
+/// and a share of those that nobody has, in proportion to its partitions. The `owners` are those of the ranges of ids.
 pub fn splits_for(
     own: Rank,
     costs: &[u64],
@@ -38,7 +39,17 @@ pub fn splits_for(
     (0..costs.len()).filter(|&split| readers[split] == Some(own.index())).collect()
 }
 
-/// Returns for each split the owner of the partition that is as far through the graph as the split's middle is through the input.
+/// Takes the `owners` of the partitions, and returns those that the ranges of ids will have if they turn out alike.
+pub fn owners_by_range(owners: &[Rank], is_interleaved: bool) -> Vec<Rank> {
+    let mut by_range = owners.to_vec();
+    even_order(owners.len(), is_interleaved)
+        .into_iter()
+        .zip(owners)
+        .for_each(|(range, &it)| by_range[range] = it);
+    by_range
+}
+
+/// Returns for each split the owner of the range that is as far through the graph as the split's middle is through the input.
 fn likely_owners(costs: &[u64], owners: &[Rank]) -> Vec<usize> {
     let (total, mut before) = (u128::from(costs.iter().sum::<u64>()), 0);
     let owner_at_middle = |&cost: &u64| {
@@ -106,6 +117,7 @@ fn largest_first(costs: &[u64], weights: &[u64]) -> Vec<usize> {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_graph::{Alone, Chunk};
     use lockstep_protocol::PartitionId;
 
     use super::*;
@@ -118,6 +130,21 @@ mod tests {
 
     fn everyones(costs: &[u64], spooled: &[&[usize]]) -> Vec<Vec<usize>> {
         with_owners(costs, spooled, &Vec::from_iter((0..spooled.len() as u32).map(Rank)))
+    }
+
+    #[test]
+    fn each_split_of_an_even_sorted_graph_is_read_by_its_owner_although_the_partitions_are_interleaved() {
+        let ids = Vec::from_iter(0..4500);
+        let chunk = Chunk { sources: ids.clone(), targets: ids, ..Chunk::default() };
+        for partitions in [45, 60] {
+            let partitioning = Alone::cut(&chunk, 1, partitions, false).interleaved();
+            let owners = Vec::from_iter((0..partitions).map(|it| Rank(it * 3 / partitions)));
+            let splits = with_owners(&[5; 900], &[&[], &[], &[]], &owners_by_range(&owners, true));
+            for (rank, splits) in splits.iter().enumerate() {
+                let owner = |&split: &usize| owners[partitioning.partition_of(split as u64 * 5 + 2).index()];
+                assert!(splits.len() == 300 && splits.iter().map(owner).all(|it| it.index() == rank));
+            }
+        }
     }
 
     #[test]

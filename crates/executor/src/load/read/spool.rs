@@ -16,7 +16,7 @@ use lockstep_engine::{Extent, Result, Scratch, parallel_map};
 use lockstep_formats::ReadAhead;
 use lockstep_graph::{Chunk, Demand, Encoder, Partitioning, Record, Sample, Sampler, SourceBounds};
 use lockstep_program::{Weights, split_mix};
-use lockstep_protocol::{InputWeights, JobSetup, PartitionId};
+use lockstep_protocol::{InputWeights, JobSetup, Layout, PartitionId};
 use lockstep_recovery::InputCosts;
 use lockstep_store::Store;
 use multiversion::multiversion;
@@ -58,6 +58,7 @@ pub struct Spools {
     scratch: PathBuf,
     weights: Weights,
     both_ways: bool,
+    is_interleaved: bool,
     budget: Budget,
     /// Opened when first needed, which a member that finds its partitions saved never does.
     input: Option<Input>,
@@ -205,7 +206,7 @@ impl Spools {
         store: Store,
         scratch: PathBuf,
         weights: Weights,
-        both_ways: bool,
+        layout: Layout,
         budget: Budget,
     ) -> Spools {
         Spools {
@@ -213,7 +214,8 @@ impl Spools {
             store,
             scratch,
             weights,
-            both_ways,
+            both_ways: layout.both_ways,
+            is_interleaved: layout.regions,
             budget,
             input: None,
             claims: Claims::default(),
@@ -398,7 +400,7 @@ impl Spools {
             assignment.mesh.rank(),
             &self.input().split_costs(),
             spooled,
-            &assignment.plan.owners,
+            &assign::owners_by_range(&assignment.plan.owners, self.is_interleaved),
             &self.claims,
         )
     }
