@@ -1,7 +1,7 @@
 //! Dense numbers for the ids at one home.
 //!
 //! The hash table has groups of places with a one-byte tag for each, as a Swiss table does. New and known ids alternate at random,
-//! so a lookup branches only if a tag misleads it or its group is full. Groups are prefetched, and only a known id is compared.
+//! so a lookup branches only if a tag misleads it or its group is full. Only a known id is compared.
 
 use std::hint::{cold_path, select_unpredictable};
 
@@ -16,8 +16,10 @@ const PLACES: usize = 6;
 /// The groups have up to this many ids on average, at which one in twelve is full.
 const MOST_IDS_A_GROUP: usize = 3;
 const LEAST_GROUPS: usize = 16;
-/// The group of the id that comes so much later is prefetched.
+/// While the table grows, the group of the id that comes so much later is prefetched.
 const IDS_AHEAD: usize = 16;
+/// So many ids are looked up together. What they read stays in the first-level cache.
+const BLOCK_IDS: usize = 128;
 /// This has the lowest bit of each place's tag.
 const LOW_BITS: u64 = 0x0101_0101_0101;
 const COUNT_SHIFT: u32 = 56;
@@ -49,16 +51,61 @@ impl Group {
     fn first_match(&self, tag: u64) -> (u32, bool) {
         let differences = self.tags ^ (tag * LOW_BITS);
         let matches = differences.wrapping_sub(LOW_BITS) & !differences & LOW_BITS << 7;
-        let number = self.numbers[(matches.trailing_zeros() as usize / 8).min(PLACES - 1)];
+        // The compiler would turn a minimum into a branch.
+        let number = self.numbers[(matches | 1 << (8 * PLACES - 1)).trailing_zeros() as usize / 8];
         (select_unpredictable(matches != 0, number, 0), matches != 0)
     }
 
     /// Puts a `number` in the next place, if it `is_new`. The group must then have room.
     #[inline(always)]
     fn add_if(&mut self, is_new: bool, tag: u64, number: u32) {
-        let place = self.count().min(PLACES - 1);
+        let place = select_unpredictable(is_new, self.count(), 0);
         self.numbers[place] = select_unpredictable(is_new, number, self.numbers[place]);
         self.tags += select_unpredictable(is_new, tag << (8 * place) | 1 << COUNT_SHIFT, 0);
+    }
+}
+
+/// Working memory for looking ids up. A group and then an id are read from anywhere in memory, so each read has a loop of its own, in
+/// which the misses of the cache overlap.
+struct Block {
+    groups: [u32; BLOCK_IDS],
+    tags: [u8; BLOCK_IDS],
+    missed: [u8; BLOCK_IDS],
+}
+
+impl Block {
+    fn new() -> Block {
+        Block { groups: [0; BLOCK_IDS], tags: [0; BLOCK_IDS], missed: [0; BLOCK_IDS] }
+    }
+
+    /// Sets the `numbers` of those `ids` that are `known` by their first match. Yields the place, group and tag of each other one.
+    #[inline(always)]
+    fn look_up<'a>(
+        &'a mut self,
+        groups: &[Group],
+        known: &[u64],
+        ids: &[u64],
+        numbers: &mut [u32],
+    ) -> impl Iterator<Item = (usize, usize, u64)> + use<'a> {
+        for ((&id, group), tag) in ids.iter().zip(&mut self.groups).zip(&mut self.tags) {
+            let place = locate(id, groups.len());
+            prefetch_past(groups, place.0 * size_of::<Group>());
+            (*group, *tag) = (place.0 as u32, place.1 as u8);
+        }
+        for ((number, &group), &tag) in numbers.iter_mut().zip(&self.groups).zip(&self.tags) {
+            *number = groups[group as usize].first_match(tag.into()).0;
+            prefetch_past(known, *number as usize * size_of::<u64>());
+        }
+        let mut count = 0;
+        for (nth, (id, &number)) in ids.iter().zip(&*numbers).enumerate() {
+            self.missed[count % BLOCK_IDS] = nth as u8;
+            count += usize::from(known.get(number as usize) != Some(id));
+        }
+        let Block { groups, tags, missed } = &*self;
+        missed[..count]
+            .iter()
+            .map(|&nth| nth as usize)
+            .map(|nth| (nth, groups[nth] as usize, tags[nth].into()))
     }
 }
 
@@ -114,25 +161,28 @@ impl Index {
     /// Replaces `numbers` by those of `ids`, whether or not they are new.
     pub fn add(&mut self, all_to_all: &AllToAll, ids: &[u64], numbers: &mut Vec<u32>) -> Result<(), Stop> {
         self.reserve(all_to_all, ids.len())?;
-        let mut count = self.ids.len();
+        let (mut count, mut block) = (self.ids.len(), Block::new());
         self.ids.resize(count + ids.len(), 0);
         numbers.resize(ids.len(), 0);
         let (groups, known) = (&mut self.groups[..], &mut self.ids[..]);
-        (0..IDS_AHEAD).for_each(|nth| prefetch(groups, ids.get(nth)));
-        for (nth, (&id, number)) in ids.iter().zip(numbers).enumerate() {
-            prefetch(groups, ids.get(nth + IDS_AHEAD));
-            let (mut group, tag) = locate(id, groups.len());
-            let (mut found, mut is_known) = groups[group].first_match(tag);
-            if select_unpredictable(is_known, known[found as usize] != id, groups[group].count() == PLACES) {
-                cold_path();
-                (found, group, is_known) = match search(groups, known, id) {
-                    Ok(found) => (found, group, true),
-                    Err(group) => (0, group, false),
-                };
+        for (ids, numbers) in ids.chunks(BLOCK_IDS).zip(numbers.chunks_mut(BLOCK_IDS)) {
+            for (nth, mut group, tag) in block.look_up(groups, &known[..count], ids, numbers) {
+                let (id, (mut found, mut is_known)) = (ids[nth], groups[group].first_match(tag));
+                if select_unpredictable(
+                    is_known,
+                    known[found as usize] != id,
+                    groups[group].count() == PLACES,
+                ) {
+                    cold_path();
+                    (found, group, is_known) = match search(groups, known, id) {
+                        Ok(found) => (found, group, true),
+                        Err(group) => (0, group, false),
+                    };
+                }
+                groups[group].add_if(!is_known, tag, count as u32);
+                (known[count], numbers[nth]) = (id, select_unpredictable(is_known, found, count as u32));
+                count += usize::from(!is_known);
             }
-            groups[group].add_if(!is_known, tag, count as u32);
-            (known[count], *number) = (id, select_unpredictable(is_known, found, count as u32));
-            count += usize::from(!is_known);
         }
         self.ids.truncate(count);
         Ok(())
@@ -141,21 +191,20 @@ impl Index {
     /// Replaces `numbers` by those of `ids`, or by [`ABSENT`] for those that have not been added.
     pub fn find_all(&self, ids: &[u64], numbers: &mut Vec<u32>) {
         numbers.clear();
+        numbers.resize(ids.len(), ABSENT);
         if self.ids.is_empty() {
-            return numbers.resize(ids.len(), ABSENT);
+            return;
         }
-        let (groups, known) = (&self.groups[..], &self.ids[..]);
-        (0..IDS_AHEAD).for_each(|nth| prefetch(groups, ids.get(nth)));
-        numbers.extend(ids.iter().enumerate().map(|(nth, &id)| {
-            prefetch(groups, ids.get(nth + IDS_AHEAD));
-            let (group, tag) = locate(id, groups.len());
-            let (found, is_known) = groups[group].first_match(tag);
-            if select_unpredictable(is_known, known[found as usize] != id, groups[group].count() == PLACES) {
-                cold_path();
-                return search(groups, known, id).unwrap_or(ABSENT);
+        let (groups, known, mut block) = (&self.groups[..], &self.ids[..], Block::new());
+        for (ids, numbers) in ids.chunks(BLOCK_IDS).zip(numbers.chunks_mut(BLOCK_IDS)) {
+            for (nth, group, tag) in block.look_up(groups, known, ids, numbers) {
+                numbers[nth] = ABSENT;
+                if groups[group].first_match(tag).1 | (groups[group].count() == PLACES) {
+                    cold_path();
+                    numbers[nth] = search(groups, known, ids[nth]).unwrap_or(ABSENT);
+                }
             }
-            select_unpredictable(is_known, found, ABSENT)
-        }));
+        }
     }
 
     /// Returns the dense number of an id that must have been added.
