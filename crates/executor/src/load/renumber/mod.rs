@@ -11,6 +11,7 @@ mod communities;
 mod filter;
 mod found;
 mod index;
+mod link_loan;
 mod regions;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use lockstep_protocol::{Activity, Layout, PartitionId};
 pub use self::communities::{Finished, Keeping};
 pub use self::found::Renumbered;
 use self::found::{Found, Original};
+use self::link_loan::LinkLoan;
 use super::progress::{FINDING_COMMUNITIES, FINDING_REGIONS, ProgressRange};
 use super::share::Share;
 use super::survey::{RenumberingMethod, Survey, Surveyor};
@@ -85,8 +87,10 @@ pub fn run<'a>(
     let progress_range = ProgressRange::new(assignment, fractions, records as usize);
     let budget = if is_needed { **budget } else { budget.with_margin_for_recovery() };
     let asker = Asker::new(&budget, assignment);
+    let loan = LinkLoan::new(assignment, &budget);
     // What is kept only for a later attempt is the first to give way.
     let has_room = |bytes| {
+        let bytes = bytes + loan.beside(bytes);
         budget.admit_more(assignment, bytes).is_ok() || {
             keeping.inspect(|it| it.finished.clear());
             asker.has_room(bytes)
