@@ -52,7 +52,7 @@ impl<'a> Frames<'a> {
 
     /// Sends what is left, and gives how many records were sent in all.
     pub fn finish(mut self) -> Result<u64> {
-        (0..self.filling.len() as u32).try_for_each(|member| self.flush(Rank(member)))?;
+        self.round.members_in_turn().try_for_each(|member| self.flush(member))?;
         Ok(self.records_sent)
     }
 

@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 
 use crate::mesh_state::{MeshOptions, Neighbour, Shared};
 use crate::receive::{Receive, RelayingReceive};
-use crate::transport::{LEAST_BUFFER_BYTES, Peer, Summary, Transport};
+use crate::transport::{LEAST_BUFFER_BYTES, LONGEST_SLEEP, Peer, Summary, Transport};
 use crate::{Error, Hop, Interrupt, Round, Routes, Timers, connect, fair_share, inheritance};
 
 const MOST_BUFFER_BYTES: u64 = 32 << 20;
@@ -166,6 +166,14 @@ impl Mesh {
 
     pub fn routes(&self) -> &Routes {
         &self.0.routes
+    }
+
+    /// Returns with which of so many receivers, in the order of their ranks, this member should begin when it sends to each in turn.
+    ///
+    /// Members that all began with the first would crowd into one machine after the other. Steps of the golden ratio spread any run
+    /// of ranks evenly, so the members of one machine do not queue for the same trunk either.
+    pub fn first_of(&self, receivers: usize) -> usize {
+        self.0.first_of(receivers)
     }
 
     /// In all rounds so far, with what was passed on for others.
@@ -352,6 +360,10 @@ impl Shared {
         (below..self.neighbours.len()).chain(0..below).map(|index| (index, &self.neighbours[index]))
     }
 
+    pub fn first_of(&self, receivers: usize) -> usize {
+        ((u64::from(self.options.rank.0.wrapping_mul(0x9e37_79b9)) * receivers as u64) >> u32::BITS) as usize
+    }
+
     pub fn index_of(&self, link: (Rank, Hop)) -> Option<usize> {
         self.neighbours.binary_search_by_key(&link, |it| (it.rank, it.hop)).ok()
     }
@@ -397,17 +409,20 @@ impl Shared {
     }
 
     /// This thread polls by the clock instead of waiting on the sockets, because otherwise every small frame would wake
-    /// it as well as the thread that wants the frame. Its pause is an eighth of the time since bulk data last moved.
+    /// it as well as the thread that wants the frame. Its pause is an eighth of the time since bulk data last waited.
+    /// While some does, the pause still doubles each time that this thread finds nothing to move, up to [`LONGEST_SLEEP`].
     fn run_in_background(self: &Arc<Self>) {
         let longest_pause = self.timers().reply_delay();
         let busy_pause = || self.transport.polling_period();
-        let pause_after = |busy_at: Option<Instant>| {
-            busy_at.map_or(longest_pause, |at| (at.elapsed() / 8).max(busy_pause()).min(longest_pause))
+        let pause_after = |busy_at: Option<Instant>, least_pause| {
+            busy_at.map_or(longest_pause, |at| (at.elapsed() / 8).max(least_pause).min(longest_pause))
         };
-        let (mut busy_at, mut ticked_at) = (None, Instant::now());
+        let (mut busy_at, mut ticked_at, mut least_pause) = (None, Instant::now(), busy_pause());
         while self.is_wanted() {
             let was_busy = self.transport.is_busy();
-            let since_poll = self.transport.poll_if_overdue(pause_after(busy_at));
+            let (since_poll, has_moved) = self.transport.poll_if_overdue(pause_after(busy_at, least_pause));
+            least_pause =
+                if has_moved { busy_pause() } else { (2 * least_pause).min(LONGEST_SLEEP).max(busy_pause()) };
             if was_busy || self.transport.is_busy() {
                 busy_at = Some(Instant::now());
             }
@@ -415,8 +430,8 @@ impl Shared {
                 ticked_at = Instant::now();
                 self.transport.tick(|index| connect::redial(self, index));
             }
-            let pause = pause_after(busy_at);
-            self.is_background_idle.store(pause > 2 * busy_pause(), Ordering::Relaxed);
+            let pause = pause_after(busy_at, least_pause);
+            self.is_background_idle.store(pause > (2 * busy_pause()).max(least_pause), Ordering::Relaxed);
             let until_tick = longest_pause.saturating_sub(ticked_at.elapsed());
             thread::park_timeout(pause.saturating_sub(since_poll).min(until_tick));
         }

@@ -51,6 +51,13 @@ impl<'a, E: From<Error>> Round<'a, E> {
         self.traffic.send(to, messages, payload, more_bytes)
     }
 
+    /// See [`Mesh::first_of`](crate::Mesh::first_of).
+    pub fn members_in_turn(&self) -> impl Iterator<Item = Rank> + use<E> {
+        let members = self.mesh.routes.members();
+        let first = self.mesh.first_of(members) as u32;
+        (first..members as u32).chain(0..first).map(Rank)
+    }
+
     /// Ends this member's sending, and returns when all members have and all their frames are received.
     pub fn finish(self) -> Result<(), E> {
         let (second_hop, _) = self.turn(())?;

@@ -103,6 +103,16 @@ impl<'a> AllToAll<'a> {
         self.owners.len()
     }
 
+    /// See [`Mesh::first_of`].
+    pub fn first_home(&self) -> usize {
+        self.mesh.first_of(self.homes())
+    }
+
+    /// Returns all homes, in the order in which this member sends to them.
+    pub fn homes_in_turn(&self) -> impl Iterator<Item = usize> + use<> {
+        (self.first_home()..self.homes()).chain(0..self.first_home())
+    }
+
     #[inline]
     pub fn home_of(&self, id: u64) -> usize {
         draw(id, HOME_SALT, self.homes() as u64) as usize
@@ -254,7 +264,7 @@ impl<'a, const K: usize> Outbox<'a, K> {
     }
 
     fn empty_bins(&mut self) -> Result<()> {
-        (0..self.filled.len())
+        (self.all_to_all.homes_in_turn())
             .try_for_each(|home| if self.filled[home] > 0 { self.empty_bin(home) } else { Ok(()) })
     }
 

@@ -43,6 +43,24 @@ fn frames_and_notes_arrive_in_order_and_in_their_own_round() {
 }
 
 #[test]
+fn members_begin_with_receivers_that_are_far_apart_and_reach_all() {
+    let firsts = with_trunks(|mesh| {
+        let round = mesh.round(&|_, _, _| Ok::<_, Error>(()));
+        let mut receivers = Vec::from_iter(round.members_in_turn().map(Rank::index));
+        round.finish().unwrap();
+        receivers.sort_unstable();
+        assert!(receivers.into_iter().eq(0..mesh.members()));
+        mesh.first_of(1000)
+    });
+    for (count, least_gap) in [(4, 140), (8, 80), (firsts.len(), 12)] {
+        for mut run in firsts.windows(count).map(<[usize]>::to_vec) {
+            run.sort_unstable();
+            assert!(run.windows(2).all(|pair| pair[1] - pair[0] >= least_gap), "{run:?}");
+        }
+    }
+}
+
+#[test]
 fn two_machines_that_flood_each_other_through_every_hop_do_not_deadlock() {
     const FRAMES: u64 = 48;
     let received = with_trunks(|mesh| {

@@ -45,7 +45,7 @@ pub(crate) const LEAST_BUFFER_BYTES: u64 = 2 << 20;
 const LOCAL_POLLING_PERIOD: Duration = Duration::from_millis(1);
 /// A thread that waits for frames wakes this often, because it could not otherwise tell whether it was kept from running.
 /// Only links between machines are measured, so a member that has none sleeps undisturbed.
-const LONGEST_SLEEP: Duration = Duration::from_millis(5);
+pub(crate) const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 /// A thread that reads looks at the clock after about this many bytes.
 const PORTION_BYTES: usize = 64 << 10;
 const INTERRUPT: u64 = u64::MAX;
@@ -288,21 +288,20 @@ impl Transport {
         poller.has_news |= self.poll_with(&mut poller, Duration::ZERO).1;
     }
 
-    pub fn poll_unless_polled(&self) {
-        if let Some(mut poller) = self.poller.try_lock() {
-            poller.has_news |= self.poll_with(&mut poller, Duration::ZERO).1;
-        }
+    /// Returns whether it has found a connection ready.
+    pub fn poll_unless_polled(&self) -> bool {
+        let Some(mut poller) = self.poller.try_lock() else { return false };
+        let was_ready = self.poll_with(&mut poller, Duration::ZERO).1;
+        poller.has_news |= was_ready;
+        was_ready
     }
 
     /// Polls only if no thread has done so for a whole `period`, because frames are best read by the thread that will
-    /// use them, into its cache and its allocator's arena. Returns how much of the period has passed since the last poll.
-    pub fn poll_if_overdue(&self, period: Duration) -> Duration {
+    /// use them, into its cache and its allocator's arena. Returns how much of the period has passed since the last poll,
+    /// and whether this call has found a connection ready.
+    pub fn poll_if_overdue(&self, period: Duration) -> (Duration, bool) {
         let since_poll = self.clock.now().saturating_sub(self.clock.polled_at());
-        if since_poll < period {
-            return since_poll;
-        }
-        self.poll_unless_polled();
-        Duration::ZERO
+        if since_poll < period { (since_poll, false) } else { (Duration::ZERO, self.poll_unless_polled()) }
     }
 
     /// Also returns whether any connection was ready.

@@ -22,6 +22,8 @@ pub struct Lists {
 /// [`Lists`] that are being written or read.
 pub struct OpenLists<Ranges = Vec<Range<u32>>, Entries = Vec<u32>> {
     ranges: Ranges,
+    /// This member sends to the homes from this one on.
+    first_home: usize,
     pub entries: Entries,
 }
 
@@ -32,7 +34,11 @@ impl Lists {
         buffer: &'a mut PageBuffer,
     ) -> Result<OpenLists<&'a [Range<u32>], &'a [u32]>, Stop> {
         all_to_all.admit(self.entries.reading_bytes())?;
-        Ok(OpenLists { ranges: &self.ranges, entries: self.entries.read(buffer)? })
+        Ok(OpenLists {
+            ranges: &self.ranges,
+            first_home: all_to_all.first_home(),
+            entries: self.entries.read(buffer)?,
+        })
     }
 
     pub fn read_ahead(&self) {
@@ -85,7 +91,11 @@ impl Lists {
 impl OpenLists {
     /// There must be fewer than 2^32 entries in all.
     pub fn new(all_to_all: &AllToAll, capacity: usize) -> OpenLists {
-        OpenLists { ranges: vec![0..0; all_to_all.homes()], entries: Vec::with_capacity(capacity) }
+        OpenLists {
+            ranges: vec![0..0; all_to_all.homes()],
+            first_home: all_to_all.first_home(),
+            entries: Vec::with_capacity(capacity),
+        }
     }
 
     /// Makes the list for `home` of the `entries` that are paired with `true`. Nothing branches on that.
@@ -104,7 +114,7 @@ impl OpenLists {
     }
 
     pub fn view(&self) -> OpenLists<&[Range<u32>], &[u32]> {
-        OpenLists { ranges: &self.ranges, entries: &self.entries }
+        OpenLists { ranges: &self.ranges, first_home: self.first_home, entries: &self.entries }
     }
 
     pub fn close(self, all_to_all: &AllToAll) -> Lists {
@@ -123,10 +133,11 @@ impl<'a> OpenLists<&'a [Range<u32>], &'a [u32]> {
         Ok(&self.entries[self.range(home)?])
     }
 
-    /// Yields the lists that are not empty, each with its home.
+    /// Yields the lists that are not empty, each with its home, in the order of sending.
     pub fn iter(&self) -> impl Iterator<Item = (usize, &'a [u32])> {
-        let lists = self.ranges.iter().map(|range| &self.entries[range.start as usize..range.end as usize]);
-        lists.enumerate().filter(|(_, list)| !list.is_empty())
+        let list = |range: &Range<u32>| &self.entries[range.start as usize..range.end as usize];
+        let homes = (self.first_home..self.ranges.len()).chain(0..self.first_home);
+        homes.map(move |home| (home, list(&self.ranges[home]))).filter(|(_, list)| !list.is_empty())
     }
 }
 

@@ -61,9 +61,8 @@ pub fn claim(
     let (order, bounds) = group_by_number(&keys, all_to_all.homes() * TIERS);
     let (mut lists, mut column) = (OpenLists::new(all_to_all, all.len()), Vec::new());
     outbox.set_label(section as u64)?;
-    for (home, ends) in
-        bounds.windows(TIERS + 1).step_by(TIERS).enumerate().filter(|(_, ends)| ends[0] < ends[TIERS])
-    {
+    let homes = all_to_all.homes_in_turn().map(|home| (home, &bounds[home * TIERS..][..=TIERS]));
+    for (home, ends) in homes.filter(|(_, ends)| ends[0] < ends[TIERS]) {
         let list = &order[ends[0] as usize..ends[TIERS] as usize];
         column.clear();
         column.extend(list.iter().map(|&number| all[number as usize]));

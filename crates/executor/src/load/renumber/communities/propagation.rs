@@ -116,10 +116,15 @@ impl Electorate {
         Chosen { voters, first_labels, links, queries }: Chosen,
         outbox: &mut Outbox<1>,
     ) -> Result<Electorate, Stop> {
-        let (mut sources, mut gaps, mut rest) =
-            (OpenLists::new(all_to_all, links.len()), Vec::new(), &links[..]);
+        let (mut sources, mut gaps) = (OpenLists::new(all_to_all, links.len()), Vec::new());
+        let start = fingerprints.first_at(all_to_all.first_home());
+        let (mut later, mut rest) = links.split_at(links.partition_point(|link| link.target() < start));
         outbox.set_label(home as u64)?;
-        while let Some(first) = rest.first() {
+        loop {
+            if rest.is_empty() {
+                rest = take(&mut later);
+            }
+            let Some(first) = rest.first() else { break };
             let other = fingerprints.home_of(first.target());
             let (mut last, end) = (fingerprints.first_at(other), fingerprints.first_at(other + 1));
             // A binary search would miss the cache more often than a short list does.

@@ -29,6 +29,7 @@ pub struct Waiting<F> {
     /// This has the home of each run.
     homes: Vec<u32>,
     all_homes: usize,
+    first_home: usize,
 }
 
 impl<F: FnMut(usize, &[&[u64]]) -> Result<()>> Waiting<F> {
@@ -39,7 +40,14 @@ impl<F: FnMut(usize, &[&[u64]]) -> Result<()>> Waiting<F> {
         let (words, homes, mut bounds) =
             (Vec::with_capacity(words), Vec::with_capacity(runs), Vec::with_capacity(runs + 1));
         bounds.push(0);
-        Ok(Waiting { send, words, bounds, homes, all_homes: all_to_all.homes() })
+        Ok(Waiting {
+            send,
+            words,
+            bounds,
+            homes,
+            all_homes: all_to_all.homes(),
+            first_home: all_to_all.first_home(),
+        })
     }
 
     /// Adds a run that consists of these `parts`.
@@ -58,8 +66,8 @@ impl<F: FnMut(usize, &[&[u64]]) -> Result<()>> Waiting<F> {
     pub fn send_all(&mut self) -> Result<()> {
         let (order, ends) = group_by_number(&self.homes, self.all_homes);
         let (words, bounds, mut batch) = (&self.words[..], &self.bounds[..], Vec::new());
-        for (home, ends) in ends.windows(2).enumerate() {
-            let (places, mut batch_words) = (ends[0] as usize..ends[1] as usize, 0);
+        for home in (self.first_home..self.all_homes).chain(0..self.first_home) {
+            let (places, mut batch_words) = (ends[home] as usize..ends[home + 1] as usize, 0);
             for nth in places.clone() {
                 if let Some(&later) = order.get(nth + 2 * RUNS_AHEAD) {
                     prefetch_past(bounds, later as usize * 4);
