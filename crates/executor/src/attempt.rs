@@ -400,7 +400,7 @@ impl Executor {
         room.message_bytes -= plan.share_memory(
             &assignment.mesh,
             self.program_info.message_bytes as usize,
-            room.message_bytes / 4,
+            room.most_shared_bytes,
         )?;
         Ok((Arc::new(plan), room))
     }

@@ -108,6 +108,18 @@ impl SharedMemory {
         Ok(SharedMemory { outgoing, incoming: incoming.into_inner() })
     }
 
+    /// Shrinks the arenas that a member would offer its `peers` to half of its `most_bytes`, so that theirs fit too. A smaller arena
+    /// still serves most frames, since its blocks are used again.
+    pub fn fit_offers(peers: &mut BTreeMap<Rank, usize>, most_bytes: usize) {
+        let room_bytes = (most_bytes / 2).saturating_sub(peers.len() * HEAD_BYTES) as u128;
+        let wanted_bytes = peers.values().sum::<usize>() as u128;
+        if wanted_bytes > room_bytes {
+            peers
+                .values_mut()
+                .for_each(|bytes| *bytes = (*bytes as u128 * room_bytes / wanted_bytes) as usize);
+        }
+    }
+
     /// Returns the size of an arena's block for a payload of so many bytes.
     pub fn block_bytes(payload_bytes: usize) -> usize {
         HEAD_BYTES + payload_bytes.next_multiple_of(HEAD_BYTES)
@@ -257,6 +269,21 @@ mod tests {
             let [sender, receiver] = pair(most_bytes);
             assert_eq!((sender.lend(RECEIVER, &[&[1]]), sender.bytes(), receiver.bytes()), (None, 0, 0));
         }
+    }
+
+    #[test]
+    fn members_that_lack_the_memory_for_whole_arenas_all_share_smaller_ones() {
+        const MOST_BYTES: usize = 100_000;
+        let meshes = Mesh::on_loopback(4, Exchange::Direct, Duration::from_secs(60)).unwrap();
+        let member = |mesh: &Mesh| {
+            let others = || (0..4).map(Rank).filter(|&it| it != mesh.rank());
+            let mut peers = BTreeMap::from_iter(others().map(|it| (it, 1 << 20)));
+            SharedMemory::fit_offers(&mut peers, MOST_BYTES);
+            let shared = SharedMemory::agree(mesh, peers, MOST_BYTES).unwrap();
+            assert!(shared.bytes() <= MOST_BYTES);
+            assert!(others().all(|it| shared.lend(it, &[&[1; 16_000]]).is_some()));
+        };
+        std::thread::scope(|scope| meshes.iter().for_each(|mesh| _ = scope.spawn(move || member(mesh))));
     }
 
     #[test]

@@ -244,9 +244,9 @@ impl Plan {
             *peers.entry(peer).or_default() +=
                 SharedMemory::block_bytes(frame_bytes(send_maps, message_bytes));
         }
-        peers.retain(|&peer, bytes| {
-            peer != own && mesh.routes().share_a_machine(own, peer) && *bytes >= least_bytes
-        });
+        peers.retain(|&peer, _| peer != own && mesh.routes().share_a_machine(own, peer));
+        SharedMemory::fit_offers(&mut peers, most_bytes);
+        peers.retain(|_, bytes| *bytes >= least_bytes);
         self.shared_memory = SharedMemory::agree(mesh, peers, most_bytes)?;
         Ok(self.shared_memory.bytes())
     }

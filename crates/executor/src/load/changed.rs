@@ -143,7 +143,7 @@ impl GraphLoader for ChangedGraphLoader {
             tracing::debug!("the changed graph has {} vertices and {} edges", plan.vertices, plan.edges);
             let room = budget.admit_planned(assignment, &survey, &plan, self.compression)?;
             let shared_bytes =
-                plan.share_memory(mesh, self.program_info.message_bytes as usize, room.message_bytes / 4)?;
+                plan.share_memory(mesh, self.program_info.message_bytes as usize, room.most_shared_bytes)?;
             self.spill.allow(room.message_bytes - shared_bytes);
             Ok(Admitted {
                 plan: Arc::new(plan),

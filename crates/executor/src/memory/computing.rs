@@ -29,6 +29,8 @@ const UNLOGGED_SHARE: u64 = 4;
 /// What a plan leaves room for.
 pub struct Room {
     pub message_bytes: usize,
+    /// So much of that may be [shared](Plan::share_memory) with the machine's other members instead.
+    pub most_shared_bytes: usize,
     /// How many parts of the output can go to a bucket at once.
     pub uploads: usize,
     pub for_index: bool,
@@ -160,8 +162,11 @@ impl Budget {
         // An interpreter needs more, since it holds all the messages of a batch as objects.
         let message_bytes =
             (message_bytes - replicas.copy_bytes) / 4 * if self.is_interpreted { 1 } else { 3 };
+        // Values that travel by mirror wait in pages, so only addressed messages and requests need this memory.
+        let shared_quarters = if self.sends_singly || self.requests { 1 } else { 3 };
         Ok(Room {
             message_bytes: (LEAST_MESSAGE_BYTES + message_bytes) as usize,
+            most_shared_bytes: ((LEAST_MESSAGE_BYTES + message_bytes * shared_quarters) / 4) as usize,
             uploads: 1 + (message_bytes / BUCKET_WRITER_BYTES) as usize,
             for_index,
             for_log: log_bytes > 0,

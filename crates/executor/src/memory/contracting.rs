@@ -80,6 +80,7 @@ impl Budget {
         self.pager.allow(spare.for_pages())?;
         Ok(Room {
             message_bytes: 0,
+            most_shared_bytes: 0,
             uploads: 1 + (spare.free_bytes / 2 / BUCKET_WRITER_BYTES) as usize,
             for_index: true,
             for_log: false,
