@@ -2,7 +2,6 @@
 //!
 //! A handshake never blocks, so one thread can conduct thousands, and it reads only a few kilobytes, so a
 //! stranger cannot make it hold more. The client sends its terms and waits; the server answers with its own.
-//! The client must also be the first to speak on the stream, so that the handshake reads no byte of that.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
@@ -11,9 +10,8 @@ use std::time::{Duration, Instant};
 
 use lockstep_protocol::channel;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
+use rustls::{ClientConnection, ServerConnection};
 
-use crate::records::TrafficSecrets;
 use crate::terms::Terms;
 use crate::{Error, Identity, Introduction, Stream};
 
@@ -23,7 +21,6 @@ const MOST_RECEIVED_BYTES: u64 = 4 << 10;
 pub struct Handshake {
     socket: Arc<TcpStream>,
     session: Box<rustls::Connection>,
-    secrets: Arc<TrafficSecrets>,
     allowance_bytes: u64,
     own_terms: Terms,
     has_sent_terms: bool,
@@ -44,32 +41,22 @@ pub struct Connection {
 
 impl Handshake {
     pub fn as_client(identity: &Identity, socket: TcpStream) -> Result<Handshake, Error> {
-        let (mut config, secrets) = (ClientConfig::clone(&identity.client), Arc::<TrafficSecrets>::default());
-        (config.key_log, config.enable_secret_extraction) = (secrets.clone(), true);
         // The name is neither sent nor checked.
-        let session = ClientConnection::new(config.into(), Ipv4Addr::UNSPECIFIED.into())?;
-        Handshake::new(identity, socket, session.into(), secrets)
+        let session = ClientConnection::new(identity.client.clone(), Ipv4Addr::UNSPECIFIED.into())?;
+        Handshake::new(identity, socket, session.into())
     }
 
     pub fn as_server(identity: &Identity, socket: TcpStream) -> Result<Handshake, Error> {
-        let (mut config, secrets) = (ServerConfig::clone(&identity.server), Arc::<TrafficSecrets>::default());
-        (config.key_log, config.enable_secret_extraction) = (secrets.clone(), true);
-        Handshake::new(identity, socket, ServerConnection::new(config.into())?.into(), secrets)
+        Handshake::new(identity, socket, ServerConnection::new(identity.server.clone())?.into())
     }
 
-    fn new(
-        identity: &Identity,
-        socket: TcpStream,
-        session: rustls::Connection,
-        secrets: Arc<TrafficSecrets>,
-    ) -> Result<Handshake, Error> {
+    fn new(identity: &Identity, socket: TcpStream, session: rustls::Connection) -> Result<Handshake, Error> {
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
         Ok(Handshake {
             own_terms: Terms::of(&socket, identity.credentials().tls)?,
             socket: identity.sockets.admit(socket)?,
             session: Box::new(session),
-            secrets,
             allowance_bytes: MOST_RECEIVED_BYTES,
             has_sent_terms: false,
             received: Vec::new(),
@@ -117,7 +104,7 @@ impl Handshake {
         self.socket.set_nonblocking(false)?;
         let theirs = self.their_terms.expect("the handshake is complete");
         Ok(Connection {
-            stream: Stream::encrypted(self.socket, self.secrets.take_over(*self.session)?),
+            stream: Stream::encrypted(self.socket, *self.session),
             needs_encryption: self.own_terms.need_encryption(&theirs),
             is_direct: self.own_terms.stay_in_one_kernel(&theirs),
         })

@@ -10,7 +10,6 @@ mod error;
 mod handshake;
 mod identity;
 mod introduction;
-mod records;
 mod secret;
 mod sockets;
 mod stream;

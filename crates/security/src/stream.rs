@@ -1,17 +1,14 @@
 //! The bytes of an authenticated connection, encrypted or not.
 //!
-//! A stream blocks, or times out, exactly as its socket does. One thread may read while another writes.
+//! A stream blocks, or times out, exactly as its socket does. One thread may read while another writes:
+//! they share the TLS session, but neither holds it while it waits.
 
-use std::cell::RefCell;
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::TcpStream;
-use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustix::net::{RecvFlags, SendFlags, recv};
-
-use crate::records::{Keys, Next};
+use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg};
 
 /// Enough for most control messages.
 const DEFAULT_BUFFER_BYTES: usize = 4 << 10;
@@ -24,29 +21,31 @@ pub struct Stream {
 }
 
 struct Cipher {
-    sending: Mutex<Sending>,
-    receiving: Mutex<Receiving>,
+    session: Mutex<rustls::Connection>,
+    received: Mutex<Records>,
+    unsent: Mutex<Records>,
     buffer_bytes: usize,
 }
 
-struct Sending {
-    keys: Keys,
-    /// These are records that the kernel did not take at once. It has since taken `sent_bytes` of them.
-    records: Vec<u8>,
-    sent_bytes: usize,
+/// Ciphertext between the session and the socket.
+#[derive(Default)]
+struct Records {
+    bytes: Vec<u8>,
+    used_bytes: usize,
 }
 
-struct Receiving {
-    keys: Keys,
-    /// Those before `opened_bytes` have been decrypted, and the last of them has this `unread` plaintext.
-    records: Vec<u8>,
-    opened_bytes: usize,
-    unread: Range<usize>,
-}
+impl Records {
+    fn rest(&self) -> &[u8] {
+        &self.bytes[self.used_bytes..]
+    }
 
-thread_local! {
-    /// One buffer for all of a thread's streams stays in its cache.
-    static SEALED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    /// Also frees the memory of a time when the buffers were much larger than `buffer_bytes`.
+    fn emptied(&mut self, buffer_bytes: usize) -> &mut Vec<u8> {
+        self.used_bytes = 0;
+        self.bytes.clear();
+        self.bytes.shrink_to(2 * buffer_bytes);
+        &mut self.bytes
+    }
 }
 
 impl Stream {
@@ -65,14 +64,11 @@ impl Stream {
         self.is_unprotected
     }
 
-    pub(crate) fn encrypted(socket: Arc<TcpStream>, [sending, receiving]: [Keys; 2]) -> Stream {
-        let cipher = Cipher {
-            sending: Sending { keys: sending, records: Vec::new(), sent_bytes: 0 }.into(),
-            receiving: Receiving { keys: receiving, records: Vec::new(), opened_bytes: 0, unread: 0..0 }
-                .into(),
-            buffer_bytes: DEFAULT_BUFFER_BYTES,
-        };
+    pub(crate) fn encrypted(socket: Arc<TcpStream>, session: rustls::Connection) -> Stream {
+        let (received, unsent) = Default::default();
+        let cipher = Cipher { session: session.into(), received, unsent, buffer_bytes: 0 };
         Stream { socket, cipher: Some(cipher.into()), is_unprotected: false }
+            .with_buffers(DEFAULT_BUFFER_BYTES)
     }
 
     /// See [`Self::resize_buffers`].
@@ -85,6 +81,7 @@ impl Stream {
     pub fn resize_buffers(&mut self, bytes: usize) {
         if let Some(cipher) = &mut self.cipher {
             cipher.buffer_bytes = bytes;
+            cipher.session.get_mut().set_buffer_limit(Some(bytes));
         }
     }
 
@@ -101,8 +98,8 @@ impl Stream {
     /// Whether a read can get on even if the socket has nothing.
     pub fn is_ahead(&self) -> bool {
         self.cipher.as_ref().is_some_and(|cipher| {
-            let Receiving { records, opened_bytes, unread, .. } = &*cipher.receiving.lock();
-            !unread.is_empty() || matches!(Next::of(&records[*opened_bytes..]), Next::Whole(_))
+            let received = cipher.received.lock();
+            !received.rest().is_empty() || !cipher.session.lock().wants_read()
         })
     }
 
@@ -121,58 +118,70 @@ impl Stream {
 impl Cipher {
     /// Offers the next plaintext to `take`, which says how much it took. Returns that, or 0 at the end.
     fn read(&self, socket: &TcpStream, take: impl FnOnce(&[u8]) -> usize) -> io::Result<usize> {
-        let Receiving { keys, records, opened_bytes, unread } = &mut *self.receiving.lock();
-        while unread.start == unread.end {
-            match Next::of(&records[*opened_bytes..]) {
-                Next::Whole(length) => {
-                    let data = keys.open(&mut records[*opened_bytes..][..length])?;
-                    *unread = *opened_bytes + data.start..*opened_bytes + data.end;
-                    *opened_bytes += length;
-                }
-                Next::Lacking(bytes) => {
-                    records.drain(..std::mem::take(opened_bytes));
-                    let wanted = bytes.max(self.buffer_bytes.saturating_sub(records.len()));
-                    // This frees the memory of a time when the buffers were much larger.
-                    records.shrink_to(2 * (records.len() + wanted));
-                    // An end that was forged is no worse than any other: messages and frames have lengths.
-                    if receive(socket, records, wanted)? == 0 {
-                        return Ok(0);
-                    }
-                }
+        let mut received = self.received.lock();
+        loop {
+            let mut session = self.session.lock();
+            while session.wants_read() && !received.rest().is_empty() {
+                received.used_bytes += session.read_tls(&mut received.rest())?;
+                session
+                    .process_new_packets()
+                    .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+            }
+            if !session.wants_read() {
+                let mut reader = session.reader();
+                let taken_bytes = take(reader.fill_buf()?);
+                reader.consume(taken_bytes);
+                return Ok(taken_bytes);
+            }
+            drop(session);
+            // An end that was forged is no worse than any other: messages and frames have lengths.
+            if receive(socket, received.emptied(self.buffer_bytes), self.buffer_bytes)? == 0 {
+                return Ok(0);
             }
         }
-        let taken_bytes = take(&records[unread.clone()]);
-        unread.start += taken_bytes;
-        Ok(taken_bytes)
     }
 
     /// Takes nothing until all that it took before is with the kernel.
     fn write(&self, socket: &TcpStream, plaintext: &[IoSlice]) -> io::Result<usize> {
-        let mut sending = self.sending.lock();
-        sending.flush(socket)?;
-        let bytes = self.buffer_bytes.min(plaintext.iter().map(|slice| slice.len()).sum());
-        SEALED.with_borrow_mut(|sealed| {
-            sealed.clear();
-            sealed.reserve_exact(Keys::sealed_bytes(bytes));
-            let taken_bytes = sending.keys.seal(plaintext.iter().map(|slice| &**slice), bytes, sealed);
-            // Only what the kernel does not take at once is kept. An error will come again when that is sent.
-            let sent = rustix::net::send(socket, sealed, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-            (sending.records, sending.sent_bytes) = (sealed[sent.unwrap_or(0)..].to_vec(), 0);
-            Ok(taken_bytes)
-        })
+        let mut unsent = self.unsent.lock();
+        send(socket, &mut unsent)?;
+        let (mut session, records) = (self.session.lock(), unsent.emptied(self.buffer_bytes));
+        let taken_bytes = session.writer().write_vectored(plaintext)?;
+        // Only what the kernel does not take at once is copied. An error will come again when that is sent.
+        let _or_later = session.write_tls(&mut WithoutWaiting(socket));
+        while session.wants_write() {
+            session.write_tls(records)?;
+        }
+        Ok(taken_bytes)
     }
 }
 
-impl Sending {
-    fn flush(&mut self, mut socket: &TcpStream) -> io::Result<()> {
-        while self.sent_bytes < self.records.len() {
-            match socket.write(&self.records[self.sent_bytes..]) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                written => self.sent_bytes += written?,
-            }
-        }
+/// Even if the socket is one that blocks.
+struct WithoutWaiting<'a>(&'a TcpStream);
+
+impl Write for WithoutWaiting<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+        Ok(sendmsg(self.0, slices, &mut SendAncillaryBuffer::default(), flags)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+fn send(mut socket: &TcpStream, records: &mut Records) -> io::Result<()> {
+    while !records.rest().is_empty() {
+        match socket.write(records.rest()) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            written => records.used_bytes += written?,
+        }
+    }
+    Ok(())
 }
 
 fn receive(socket: &TcpStream, buffer: &mut Vec<u8>, most_bytes: usize) -> io::Result<usize> {
@@ -208,13 +217,6 @@ impl Write for &Stream {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.cipher.as_ref().map_or(Ok(()), |cipher| cipher.sending.lock().flush(&self.socket))
-    }
-}
-
-#[cfg(test)]
-impl Stream {
-    pub(crate) fn change_key_every(&self, records: u64) {
-        self.cipher.as_ref().unwrap().sending.lock().keys.most_records = records;
+        self.cipher.as_ref().map_or(Ok(()), |cipher| send(&self.socket, &mut cipher.unsent.lock()))
     }
 }

@@ -1,9 +1,9 @@
-use std::io::{self, IoSlice, Read, Write};
-use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
 
-use lockstep_protocol::{Attempt, Call, CoordinatorId, JobKey, PeerHello, Rank, Tls, VERSION, channel};
+use lockstep_protocol::{Attempt, Call, CoordinatorId, JobKey, PeerHello, Rank, Tls, VERSION};
 use rustls::client::AlwaysResolvesClientRawPublicKeys;
 use rustls::sign::CertifiedKey;
 
@@ -209,98 +209,5 @@ fn a_revoked_identity_ends_its_links_of_every_kind_and_makes_no_more() {
             "{tls:?}"
         );
         assert!(sockets().into_iter().all(|socket| Handshake::as_server(&ours, socket).is_err()));
-    }
-}
-
-/// Returns one of our streams, and at its other end a session that rustls conducts throughout.
-fn stream_to_rustls(is_client: bool) -> (Stream, rustls::Connection, TcpStream) {
-    let (ours, [near, mut far]) = (identity(Tls::Always), sockets());
-    let (handshake, mut session): (_, rustls::Connection) = if is_client {
-        (
-            Handshake::as_client(&ours, near),
-            rustls::ServerConnection::new(ours.server.clone()).unwrap().into(),
-        )
-    } else {
-        let session = rustls::ClientConnection::new(ours.client.clone(), Ipv4Addr::UNSPECIFIED.into());
-        (Handshake::as_server(&ours, near), session.unwrap().into())
-    };
-    let completing = thread::spawn(|| handshake.unwrap().complete(TIMEOUT).unwrap().stream);
-    session.complete_io(&mut far).unwrap();
-    channel::send(session.writer(), &Terms::of(&far, Tls::Always).unwrap()).unwrap();
-    while channel::receive::<Terms>(session.reader()).is_err() {
-        session.complete_io(&mut far).unwrap();
-    }
-    while session.wants_write() {
-        session.write_tls(&mut far).unwrap();
-    }
-    far.set_nodelay(true).unwrap();
-    (completing.join().unwrap(), session, far)
-}
-
-#[test]
-fn rustls_reads_our_records_and_we_read_its_while_both_change_their_keys() {
-    for seed in 0..8 {
-        let mut random = fastrand::Rng::with_seed(seed);
-        let (mut stream, mut session, mut socket) = stream_to_rustls(seed % 2 == 0);
-        stream.change_key_every(2 + seed);
-        for _ in 0..40 {
-            stream.resize_buffers(1 << random.usize(6..18));
-            let sent = Vec::from_iter((0..random.usize(1..50_000)).map(|_| random.u8(..3)));
-            let mut received = Vec::new();
-            thread::scope(|scope| {
-                let (mut stream, (head, tail)) = (&stream, sent.split_at(random.usize(..sent.len())));
-                scope.spawn(move || {
-                    let mut slices = &mut [head, &[], tail].map(IoSlice::new)[..];
-                    while !slices.is_empty() {
-                        let written = stream.write_vectored(slices).unwrap();
-                        IoSlice::advance_slices(&mut slices, written);
-                    }
-                    stream.flush().unwrap();
-                });
-                while received.len() < sent.len() {
-                    session.read_tls(&mut socket).unwrap();
-                    session.process_new_packets().unwrap();
-                    let _until_it_would_block = session.reader().read_to_end(&mut received);
-                }
-            });
-            assert!(received == sent, "seed {seed}");
-
-            if random.bool() {
-                session.refresh_traffic_keys().unwrap();
-            }
-            session.writer().write_all(&sent).unwrap();
-            received.clear();
-            thread::scope(|scope| {
-                scope.spawn(|| session.complete_io(&mut socket).unwrap());
-                while received.len() < sent.len() {
-                    assert_ne!(stream.read_onto(&mut received, random.usize(1..20_000)).unwrap(), 0);
-                }
-            });
-            assert!(received == sent && !stream.is_ahead(), "seed {seed}");
-        }
-    }
-}
-
-#[test]
-fn a_record_that_is_damaged_repeated_or_left_out_gives_no_byte_of_its_own_or_of_later_ones() {
-    const RECORD_BYTES: usize = 5 + 4 + 1 + 16;
-    for case in 0..RECORD_BYTES + 2 {
-        let (stream, mut session, mut socket) = stream_to_rustls(false);
-        let [first, mut second, third] = [b"one ", b"two ", b"last"].map(|word| {
-            let mut record = Vec::new();
-            session.writer().write_all(word).and_then(|()| session.write_tls(&mut record)).unwrap();
-            record
-        });
-        match case.checked_sub(RECORD_BYTES) {
-            None => second[case] ^= 1 << (case % 8),
-            Some(0) => second.clone_from(&first),
-            Some(_) => second.clear(),
-        }
-        socket.write_all(&[first, second, third, vec![0; 1 << 15]].concat()).unwrap();
-        let mut received = Vec::new();
-        for _ in 0..3 {
-            assert_eq!((&stream).read_to_end(&mut received).unwrap_err().kind(), io::ErrorKind::InvalidData);
-        }
-        assert_eq!(received, b"one ");
     }
 }
