@@ -152,6 +152,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [backups-that-prove-themselves](backups-that-prove-themselves.md): A backup reads its copy as a coordinator would, and marks it as a copy.
 - [checks-of-the-edges](checks-of-the-edges.md): Each plan compares the edges that were read with those that were built, and each restore a digest of them.
 - [protecting-the-graph](protecting-the-graph.md): A graph that took long to make is coded over the peers, as a checkpoint is.
+- [a-loss-while-renumbering](a-loss-while-renumbering.md): The labels are kept in fragments, and survivors keep their links and sections, so the search for communities goes on.
 - [store-identity](store-identity.md): A store lists its URLs, and a copy is refused until it is adopted, which holds its open jobs.
 - [retries](retries.md): A retry is a new job that takes the id of one that has failed, with a key and a folder of its own.
 - [migrations](migrations.md): An old store is converted by appending one object to its log, and real builds of each release wrote the fixtures.

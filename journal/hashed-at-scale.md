@@ -70,8 +70,9 @@ Both findings are from reading the code, and the times are estimates.
 - **A join restarts the load** if the coordinator expects a gain (`moves/loading.rs`). Joining without that is as hard as going on after a loss, below. It would be easy to refuse the restart once the renumbering has begun, but the survivors would then
   do all of the load, and partitions would move afterwards. Nothing was measured that shows this to be better.
 
-## A loss still begins the stage again
+## A loss began the stage again
 
+That was so until [the labels were kept](a-loss-while-renumbering.md), and what follows is the reasoning of that time.
 Only the spools outlast it. Before the last sweep no label is final, and each survivor's lists and ballots refer by position to the lost homes' lists. To go on, the members would have to:
 
 1. Replay all spools once more, and send only the runs of the lost homes. The splits that were read again would ask for their labels anew.

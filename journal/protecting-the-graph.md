@@ -38,7 +38,7 @@ A subgraph would have to sieve the lost splits again, and `--distinct` find thei
 ## The choice
 
 **A.** It alone recovers in proportion to the loss, meets both aims if the links give what they gave to reading, and is one mechanism for communities, regions, strings and subgraphs. A recovery then costs what it does with ordered ids, which was 9 s.
-Its weak point is the 4 GB that each machine sends. That is 5.8 bytes an edge, or a third of what the renumbering sends, and step 3 of the plan takes it off the critical path.
+Its weak point is the 4 GB that each machine sends. That is 5.8 bytes an edge, or a third of what the renumbering sends, and sending in the background would take it off the critical path.
 
 The fragments are a cache, as spools are. If too few are left or they are damaged, the graph is renumbered again, so no fault in them can cost a right answer.
 
@@ -48,15 +48,37 @@ Paths are under `crates/`. This covers every graph that was renumbered, by commu
 
 - **Coding** (`executor/src/fragments/`). Before each plan, unless the store has the whole graph, holders tell owners which fragments they have. An owner codes the partitions that have too few, and sends one fragment to each other machine over the mesh.
   The code and the stripes are the checkpoints'. The fragment for the owner's own machine is not sent, so two machines keep one copy, three keep two, four keep 1.5 and a hundred 1.32.
-- **Decoding** (`executor/src/load/protection.rs`). A build first has all holders send the fragments of the missing partitions to their new owners. What does not come back is built from the input as before.
+- **Decoding** (`executor/src/load/protection.rs`). Before a build, and [before the store is read](bugs/a-busy-store-comes-before-the-fragments.md), all holders send the fragments of the missing partitions to their new owners. What does not come back is read or built as before.
   A fragment's label has a hash of the survey and a checksum of the whole partition, so nothing is decoded from a mixture.
-- **Giving way** (`load/read/evictor.rs`, `scratch.rs`). Fragments take no memory, leave the same margin on the disk as spools, and are evicted after those. They go with the spools once the store has the graph and a checkpoint.
-- **Wrong partitions.** Fragments of a partition that fails its digest would bring it back for ever. So a member that has forgotten its graph decodes nothing until it has built, and holders drop the fragments of whatever is built. No test reaches this rule.
+- **Giving way** (`load/read/evictor.rs`, `scratch.rs`). Fragments take no memory, and leave the same margin on the disk as spools. Spools are evicted for them, and before them. Only those of a small graph go once the store has it and a checkpoint.
+- **Wrong partitions.** Fragments of a partition that fails its digest would bring it back for ever. So a member that has forgotten its graph decodes nothing until it has built, and holders drop the fragments of whatever is built. A test reaches the first half of this rule.
+- **Before the graph is built,** the search for communities [keeps its own steps](a-loss-while-renumbering.md).
 
 **Why not the workers' files.** Those would outlast an executor and know of zones, but need new kinds of files in the protocol, the keeper, the leader's census and the simulator. The mesh needed none of that: the state machine's tasks are unchanged, and fragments are not in the inventories, where 1.3 million entries would have gone to every member.
 
-**Why not code again after each loss.** That would send the whole graph, which is the very cost to avoid. A partition is coded again once it survives less than half as many lost machines as a fresh coding would.
-So any single loss is always survived, but after a first one, up to eight machines survive only one more at a time. Every second loss then codes the whole graph again. A hundred machines do so after 13.
+**Repair in proportion** (`fragments/holders.rs`). The job waits for a repair, so a partition gets none while it survives at least half as many lost machines as a fresh coding would. Any single loss is thus survived, but after a first one, up to eight machines survive only one more at a time.
+At first the partition was then coded afresh, so every second loss sent the whole graph. Now its owner encodes it under the old label, and sends only as many lost fragments as restore that half.
+
+The plan had been that this needs a new machine or a narrower code. It needs neither, since a machine may hold several fragments: what counts is how many are left without the owner's machine and the fullest others.
+Restoring the full guarantee at once was rejected. With one spare, it would send that machine a fragment of every partition, which takes as long as coding everything on all links.
+
+| Six machines are lost one by one | First coding | First loss | Second | Third |
+|---|--:|--:|--:|--:|
+| Graphs' worth of bytes sent, coding afresh (computed) | 1.25 | 0 | 1.5 | 0 |
+| With repairs (counted in a test) | 1.25 | 0 | 0.25 | 0.5 |
+
+**The coding is bound by the links.** On eight separate machines with 5.6 billion links, the build and the coding took 12.4 s together while a machine sent 268 MB/s, and the cores were 44% idle.
+The suspects had been the small shards, each with a frame, a `statvfs` and a write. But a worker spent only 0.27 s in writes and 0.47 in copies, and `statvfs` did not show in the profile. The 15,000 shards of a holder among 800 should cost half a second.
+In the census a holder sends 99 frames of 16 names, and a first load has none. So none of that was changed. On 32 machines the two took 43 s, because all waited for one machine whose host took half of its time.
+
+**So fewer bytes are sent** (`graph/src/layout/compact_block.rs`). The targets of the rows travel in the coding of Elias and Fano, and the senders as differences of one or two bytes. No stored format changes.
+
+| Form | Share of the saved size | Speed |
+|---|--:|---|
+| Compact, on 67 million links with ids of 22 bits | 74% | Coding it all took 0.2 s on 16 workers and 8 cores |
+| The same with ids of 33 bits, estimated | 65% | That makes 14 s of the 21 on 100 machines |
+| The saved form under `zstd -1`, on a prepared file | 80% | 300 MB/s, and a new dependency |
+| Under `zstd --fast=1` | 86% | 950 MB/s |
 
 **What it cost on one host.** Eight workers ranked 33 million links with hashed ids in fetch order, in a test build, taking turns with `--checkpoint-every 0`, which codes nothing. The host's load was 150 to 250 on 32 cores, so only the proportions say anything.
 The graph has 123 MB. Its coding is lost in the noise of the build, and the two together took under a tenth of the renumbering. The peaks also include the checkpoints and the graph's upload.
@@ -77,23 +99,16 @@ The coder's tables take 8 MiB for good, once a partition has 1 MiB and the job h
 | Recovery from a kill, with two workers at 40 Mbit/s | 18 | 35 |
 | A move that codes again, at 100 Mbit/s | 10 to 14 | 19 to 21 |
 
-That tester's 87 jobs under faults, of which 54 decoded partitions, all gave the rows of a run without faults. By reading, the tester saw that `Warden::start` drops the fragments when the store is full, though scratch has room.
+That tester's 87 jobs under faults, of which 54 decoded partitions, all gave the rows of a run without faults. These two tables are from before the compact form and the repairs.
 
 ## What is left, in order
 
-1. **Run the hashed job on 100 machines** with the frozen one. Nothing here has run on separate machines, or on more than seven workers with a fault. The time of coding shows under `phases.build`, and that of decoding under `phases.read_saved`.
-   A shard has only 32 KiB with 64 machines or more, and each is a frame, a `statvfs` and a write. A holder gets 15,000 of them.
-2. **Repair in proportion** (`fragments/mod.rs`, `holders.rs`). `count_fragments` should also report indices. The owner then encodes under the old label, and sends only the lost indices to machines that have none.
-   Without a new machine it needs a narrower code, which should wait for step 3. This restores the full guarantee after a loss.
-3. **Send in the background, and let the workers keep the fragments** (`protocol/src/kept.rs`, `checkpoint/src/{keeper,census}.rs`, `control/src/job/durability/{catalogue,protection}.rs`, `executor/src/save/write.rs`, `sim`).
-   The executor would hand its partitions to its worker as a segment that lasts until the graph is saved. That survives the loss of all executors and of a zone, and would replace `executor/src/fragments/`. The first supersteps must then wait for it, or be unprotected.
-   If step 1 meets the aims, a cheaper way to zones is to add them to `AttemptPlan`, and to use them in `holders.rs`.
-4. **Evict spools for fragments** (`fragments/held.rs`, `load/read/spool.rs`). Today a disk that is full of spools holds no fragments, although those are worth more. If the room ends in the middle of a round, each attempt codes again in vain.
-5. **Use the fragments and the store together** (`recovery/src/attempt/acquire.rs`, `costs.rs`). A graph that is wholly saved is read from the store, or rebuilt if that seems quicker, by a price that does not know of fragments.
+1. **Run the hashed job on 100 machines** with the frozen one. Rank 0 logs the bytes and the seconds of the coding, which also show under `phases.build`. Those of decoding show under `phases.read_saved`.
+2. **Send in the background, and let the workers keep the fragments** (`protocol/src/kept.rs`, `checkpoint/src/{keeper,census}.rs`, `control/src/job/durability/{catalogue,protection}.rs`, `executor/src/save/write.rs`, `sim`).
+   The executor would hand its partitions to its worker as a segment. That survives the loss of all executors and of a zone, and would replace `executor/src/fragments/`. The job would no longer wait for its slowest holder, but its first supersteps would be unprotected.
+   A cheaper way to zones is to add them to `AttemptPlan`, and to use them in `holders.rs`.
+3. **Price the fragments** (`recovery/src/costs.rs`, `attempt/uploads.rs`). A renumbered graph is still uploaded at once, beside the first checkpoints, although its fragments make that less urgent.
    After `has_failed_to_rebuild` they are never used again. The simulator does not model them.
-6. **Subgraphs under the input's own ids** (`Loader::protection`). Their rebuild reads the tables of `--within` and `--without` again, but sieves only the lost splits. Coding would add 21 s to a job of 150, so it should depend on the tables' size.
+4. **Subgraphs under the input's own ids** (`Loader::protection`). Their rebuild reads the tables of `--within` and `--without` again, but sieves only the lost splits. Coding would add 14 s to a job of 150, so it should depend on the tables' size.
    `--distinct` with `Merging::BeforeShuffle` sends every edge again, and should always be protected. The condition must come from the survey, since a new member has not opened the input. `wcc` on strings needs its vertex partitions coded.
-7. **A loss during the renumbering keeps its finished steps** (`load/renumber/communities/`). A quarter of the stage may be repeated, so it needs three marks, each coded as a partition is, under a label for the step and the home:
-   the final labels by name, at 11 bytes a page or 47 GB, after `propagation::run`; the moved sections, at about 9 bytes a link, after `moving::run`; and the numbered sections after `owners::settle`.
-   The answers to `Queries` travel by position, so the lost splits must ask again by name. Steps before the sweeps took 68 s of 246 and the two large ones after them 102, so begin with the numbered sections and the labels.
-8. **A worker that joins never begins it again** (`control/src/job/moves/loading.rs`). `Restart::examine` can refuse once `attempt.phases().regions` is above zero. A few survivors would then renumber alone while their replacements wait, so this is better done after step 7.
+5. **The rest of the load,** which [its own page](a-loss-while-renumbering.md#what-is-left) lists.

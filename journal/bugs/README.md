@@ -79,6 +79,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Late recovery
 
+- [Lost partitions were read from a busy store although their fragments were at hand](a-busy-store-comes-before-the-fragments.md)
 - [A backup of a bucket could stop Python's job in the copy](a-backup-of-a-bucket-can-stop-pythons-job.md)
 - [Publishing could swamp the leader's machine](publishing-can-swamp-the-leaders-machine.md)
 - [A lasting partition of most workers never paused the job](a-lasting-partition-of-most-workers-never-pauses.md)
@@ -414,6 +415,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Starting over
 
+- [A full bucket made the workers drop their fragments of the graph](a-full-bucket-drops-the-fragments.md)
 - [One lost worker made all survivors renumber the whole graph again](one-loss-renumbers-the-whole-graph-again.md)
 - [`cdlp --distinct` cut other partitions after a loss, and started over](distinct-cuts-other-partitions-and-starts-over.md)
 - [A crash that is its machine's fault fails a job in its first minute](a-machines-crash-fails-a-young-job.md)

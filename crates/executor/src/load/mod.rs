@@ -299,12 +299,10 @@ impl Loader {
         if self.layout.both_ways && !self.job.is_undirected() { 2 } else { 1 }
     }
 
-    /// The fragments go with them. Neither is of use once the store has the graph, or once the graph has proved wrong.
+    /// They are of no use once the store has the graph.
     pub fn drop_spools(&mut self) {
         self.spools.clear();
-        if self.fragments.clear() {
-            tracing::info!("this worker has dropped its fragments of the graph");
-        }
+        self.drop_small_fragments();
     }
 
     /// If an attempt's `outcome` is that the graph is wrong, this drops all that was made of the input. The next attempt loads anew.
@@ -313,7 +311,8 @@ impl Loader {
             tracing::error!(
                 "{why}, which is a fault of the hardware or of Lockstep; this worker loads its share anew"
             );
-            self.drop_spools();
+            self.spools.clear();
+            self.fragments.clear();
             (self.survey, self.waves) = (None, Waves::default());
             self.distrusts_fragments = true;
             assignment.tell(Event::GraphForgotten);

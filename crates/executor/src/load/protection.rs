@@ -1,4 +1,4 @@
-//! Keeps [fragments](crate::fragments) of a graph with new ids on the peers, for as long as the store lacks any of it. To build
+//! Keeps [fragments](crate::fragments) of a graph with new ids on the peers. To build
 //! one partition of such a graph again, all members would renumber all of it, or sort all of its strings.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +18,19 @@ use crate::fragments::{Protection, Sent, Subject};
 use crate::member::{Assignment, Event};
 use crate::save;
 
+/// Any store gives a graph back in a moment if its spools took less than this.
+const SMALL_GRAPH_BYTES: u64 = 256 << 20;
+
 impl Loader {
+    /// The fragments of a large graph stay even when the store has it, for as long as scratch has the room. A store that shares the
+    /// workers' machines or links is slowest just after a loss.
+    pub(super) fn drop_small_fragments(&self) {
+        if self.survey.as_ref().is_none_or(|it| it.chunk_bytes < SMALL_GRAPH_BYTES) && self.fragments.clear()
+        {
+            tracing::info!("this worker has dropped its fragments of the graph");
+        }
+    }
+
     /// All members call this together, each with all of its `partitions`.
     pub fn protect(&self, assignment: &Assignment, partitions: &Partitions) -> Result<()> {
         let Some(protection) = self.protection(assignment, self.survey()) else { return Ok(()) };
@@ -178,12 +190,12 @@ mod tests {
     use crate::member::fixture;
 
     #[test]
-    fn a_member_whose_partitions_have_failed_a_check_decodes_none() {
+    fn a_large_graph_is_decoded_even_once_it_is_saved_but_not_by_a_member_whose_partitions_were_wrong() {
         let graph = Chunk { sources: (0..300).collect(), targets: (1..301).collect(), ..Chunk::default() };
         let (partitioning, renumbering) = (Arc::new(Alone::cut(&graph, 1, 3, false)), Renumbering(7));
         let survey = Arc::new(Survey {
             partitioning: partitioning.clone(),
-            chunk_bytes: 0,
+            chunk_bytes: SMALL_GRAPH_BYTES,
             renumbering: Some(renumbering),
             method: None,
             subgraph: Default::default(),
@@ -213,6 +225,7 @@ mod tests {
                 own.original_ids = Some(OriginalIds { renumbering, by_vertex: Packed::new(&[5]) });
                 let own = vec![(PartitionId(rank.0), Arc::new(loader.page(own, &survey).unwrap()))];
                 loader.protect(assignment, &own).unwrap();
+                loader.drop_spools();
                 if rank == Rank(1) {
                     loader.forget_if_wrong(assignment, &Err(Error::WrongGraph("it has other edges".into())));
                     // The next attempt brings the survey back from a peer.
