@@ -66,8 +66,6 @@ pub(crate) struct Vertices {
     /// A partition that has been built again may have other vertices, or another order of its senders.
     partition: Weak<PagedPartition>,
     pub record: Record,
-    /// This is for the [`Deltas`] that decode its records, if any are coded.
-    pub room: Option<Reservation>,
 }
 
 pub(crate) type Ahead = replay::Ahead<Record, Vertices>;
@@ -185,11 +183,8 @@ impl ReplayLog {
     }
 
     pub(crate) fn add_vertices(&self, shard: &Shard, next: u64, bytes: Vec<u8>) {
-        let any_coded = self.log.lock().all_sent(shard.id).any(|record| record.0.is_chained.is_some());
-        let room = any_coded.then(|| self.reserve(Deltas::bytes(shard.send_index_places())));
-        if let Some(record) = self.record(bytes, None).filter(|_| !matches!(room, Some(None))) {
-            let vertices =
-                Vertices { partition: Arc::downgrade(&shard.partition), record, room: room.flatten() };
+        if let Some(record) = self.record(bytes, None) {
+            let vertices = Vertices { partition: Arc::downgrade(&shard.partition), record };
             self.log.lock().add_vertices(shard.id, next, vertices);
         }
     }

@@ -60,6 +60,9 @@ pub(crate) trait Engine<P: Program>: Send + Sync {
         Ok(Vec::new())
     }
 
+    /// Lets a later replay begin at the superstep `first`, which is about to be saved.
+    fn begin_stretch(&self, _first: u64) {}
+
     /// Runs the next superstep for the shards that have yet to, and returns whether it has come to the same `barrier` as before.
     fn replay(&mut self, _: &Mesh, _: &GlobalState<P>, _barrier: &Barrier) -> Result<bool> {
         Ok(false)
@@ -83,21 +86,12 @@ pub(crate) struct Supersteps<P: Program, E: Engine<P> + ?Sized> {
     rounding: Rounding,
     /// Whether it was restored from a light snapshot, and its inboxes are still empty.
     must_resend: bool,
-    log: Option<Arc<ReplayLog>>,
 }
 
 impl<P: Program, E: Engine<P> + ?Sized> Supersteps<P, E> {
     pub fn new(program: Arc<P>, plan: Arc<Plan>, engine: Box<E>, rounding: Rounding) -> Self {
         let engine = Watched::new(engine);
-        Supersteps {
-            program,
-            global: GlobalState::new(&plan),
-            plan,
-            engine,
-            rounding,
-            must_resend: false,
-            log: None,
-        }
+        Supersteps { program, global: GlobalState::new(&plan), plan, engine, rounding, must_resend: false }
     }
 
     /// This is no part of a restore, because that may hold a permit of the store, and so must not wait for peers.
@@ -113,7 +107,7 @@ impl<P: Program, E: Engine<P> + ?Sized> Supersteps<P, E> {
     fn take_snapshot(&mut self, mesh: &Mesh, snapshotter: &Snapshotter) -> Result<Vec<u8>> {
         self.resend_if_restored(mesh)?;
         self.global.begin();
-        self.log.iter().for_each(|log| log.begin_stretch(self.global.position.superstep));
+        self.engine.begin_stretch(self.global.position.superstep);
         if self.global.position.finished {
             return snapshotter.take(self.global.header(), |shard, out| {
                 out.put_values(self.engine.values(shard));
@@ -189,7 +183,6 @@ impl<P: Program, E: Engine<P> + ?Sized> Computation for Supersteps<P, E> {
         log: &Arc<ReplayLog>,
         resumed: Option<CheckpointId>,
     ) -> Result<Option<Vec<Span>>> {
-        self.log = Some(log.clone());
         let mut spans = Vec::<Span>::new();
         for barrier in self.engine.begin_logging(mesh, log, resumed)? {
             let (began, before) = (Instant::now(), self.global.position);

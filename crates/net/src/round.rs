@@ -17,7 +17,7 @@ use serde_bytes::ByteBuf;
 use crate::cost::Cost;
 use crate::mesh_state::Shared;
 use crate::receive::Receive;
-use crate::traffic::Traffic;
+use crate::traffic::{Meanwhile, Traffic};
 use crate::{Error, Hop};
 
 pub struct Round<'a, E> {
@@ -56,6 +56,12 @@ impl<'a, E: From<Error>> Round<'a, E> {
         let members = self.mesh.routes.members();
         let first = self.mesh.first_of(members) as u32;
         (first..members as u32).chain(0..first).map(Rank)
+    }
+
+    /// Has this member `work` while it would otherwise sleep at the end of a hop. That time still counts as waited, and the work may be left undone.
+    pub fn meanwhile(mut self, work: Meanwhile<'a>) -> Self {
+        self.traffic.meanwhile = Some(work);
+        self
     }
 
     /// Ends this member's sending, and returns when all members have and all their frames are received.

@@ -26,9 +26,13 @@ const FLUSH_REFERENCES_EVERY_BYTES: u64 = 1 << 20;
 /// These are in the order of their numbers.
 const HOPS: [Hop; 4] = [Hop::Along, Hop::Across, Hop::Out, Hop::In];
 
+/// Does a small piece of some work that is not urgent. Returns `false`, having done nothing, once none is left.
+pub type Meanwhile<'a> = &'a (dyn Fn() -> bool + Sync);
+
 pub(crate) struct Traffic<'a, E> {
     mesh: &'a Shared,
     receive: Receive<'a, E>,
+    pub meanwhile: Option<Meanwhile<'a>>,
     /// Each hop has a barrier of its own.
     barriers: [Mutex<Barrier>; HOPS.len()],
     /// Held by the one thread that reads.
@@ -48,6 +52,8 @@ struct Reader {
     ending: Duration,
     /// The hop that is being ended.
     hop: Option<Hop>,
+    /// Whether the [`Meanwhile`] has run out of work.
+    is_idle: bool,
 }
 
 impl<'a, E: From<Error>> Traffic<'a, E> {
@@ -60,6 +66,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         Traffic {
             mesh,
             receive,
+            meanwhile: None,
             barriers: HOPS.map(barrier),
             reader: Mutex::default(),
             sent_bytes: AtomicU64::new(0),
@@ -214,7 +221,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             if self.last_full_hop().is_some() {
                 self.mesh.transport.flush();
             }
-            let waited = self.mesh.transport.poll(self.mesh.timers().reply_delay());
+            let waited = self.wait(reader);
             reader.waited += waited;
             self.mesh.waited_micros.fetch_add(waited.as_micros() as u64, Ordering::Relaxed);
             for neighbour in self.mesh.neighbours.iter().filter(|it| it.is_awaited.load(Ordering::Relaxed)) {
@@ -222,6 +229,20 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             }
         }
         Ok(self.mesh.interrupt.check()?)
+    }
+
+    /// Returns for how long there was nothing to do for the round.
+    fn wait(&self, reader: &mut Reader) -> Duration {
+        // A sender that waits for room may be one of several threads, which the work would need.
+        let Some(meanwhile) = self.meanwhile.filter(|_| reader.hop.is_some() && !reader.is_idle) else {
+            return self.mesh.transport.poll(self.mesh.timers().reply_delay());
+        };
+        if self.mesh.transport.has_news() {
+            return Duration::ZERO;
+        }
+        let began = Instant::now();
+        reader.is_idle = !meanwhile();
+        began.elapsed()
     }
 
     /// Notes which neighbours this member is about to wait for, and fails if one that it needs is unreachable.

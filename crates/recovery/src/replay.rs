@@ -89,10 +89,6 @@ impl<R: Clone, V> Log<R, V> {
         self.supersteps.get(&superstep)?.sent.get(&partition)
     }
 
-    pub fn all_sent(&self, partition: PartitionId) -> impl Iterator<Item = &R> {
-        self.supersteps.values().filter_map(move |superstep| superstep.sent.get(&partition))
-    }
-
     /// Returns the barriers from this superstep on, as far as none is missing.
     pub fn barriers_from(&self, first: u64) -> impl Iterator<Item = &R> {
         (first..).map_while(|superstep| self.supersteps.get(&superstep)?.barrier.as_ref())

@@ -17,7 +17,7 @@ use crate::coding::rounding::{can_round_all, round};
 const LANES: usize = 4;
 const GROUP: usize = 32;
 const CHUNK_GROUPS: usize = 32;
-pub const CHUNK_FLOATS: usize = CHUNK_GROUPS * GROUP;
+const CHUNK_FLOATS: usize = CHUNK_GROUPS * GROUP;
 
 type Row = [u64; LANES];
 type Group = [u64; GROUP];
@@ -25,7 +25,7 @@ type Group = [u64; GROUP];
 /// It has room for a chunk at full width, and for one more row to be read or written behind that.
 type Rows = [Row; CHUNK_FLOATS / LANES + 1];
 
-/// Has the bits of the floats that were last put or taken. It begins with zeros.
+/// Has the bits of the floats that were last put. It begins with zeros.
 #[derive(Default)]
 pub struct Deltas(Vec<Group>);
 
@@ -48,23 +48,26 @@ impl Deltas {
         }
         out.extend(sum.to_le_bytes());
     }
+}
 
-    /// Reads so many `floats`, and hands them to `take` in chunks of [`CHUNK_FLOATS`]. Returns `None` if they are not those that were put.
-    pub fn take(
-        &mut self,
-        input: &mut &[u8],
-        floats: usize,
-        mut take: impl FnMut(&[u8]) -> Option<()>,
-    ) -> Option<()> {
-        self.0.resize(floats.div_ceil(GROUP), [0; GROUP]);
-        let (mut rows, mut sum) = ([Row::default(); _], 0u64);
-        for last in self.0.chunks_mut(CHUNK_GROUPS) {
-            let dropped_bits = input.split_off_first().map(|&bits| u32::from(bits)).filter(|&it| it < 64)?;
-            sum = sum.wrapping_add(take_chunk(input, dropped_bits, last, &mut rows)?);
-            take(bytemuck::cast_slice(last))?;
-        }
-        (*input.split_off(..size_of::<u64>())? == sum.to_le_bytes()).then_some(())
+/// Turns the bits of the `floats` that were put before into those of the body in the `input`. Returns `None` if the result is not what was put.
+pub fn take(input: &mut &[u8], floats: &mut [u64]) -> Option<()> {
+    let (mut rows, mut sum) = ([Row::default(); _], 0u64);
+    for floats in floats.chunks_mut(CHUNK_FLOATS) {
+        let dropped_bits = input.split_off_first().map(|&bits| u32::from(bits)).filter(|&it| it < 64)?;
+        let mut take = |groups: &mut [Group]| take_chunk(input, dropped_bits, groups, &mut rows);
+        let chunk_sum = if let (groups, []) = floats.as_chunks_mut() {
+            take(groups)?
+        } else {
+            let mut padded = vec![[0; GROUP]; floats.len().div_ceil(GROUP)];
+            padded.as_flattened_mut()[..floats.len()].copy_from_slice(floats);
+            let chunk_sum = take(&mut padded)?;
+            floats.copy_from_slice(&padded.as_flattened()[..floats.len()]);
+            chunk_sum
+        };
+        sum = sum.wrapping_add(chunk_sum);
     }
+    (*input.split_off(..size_of::<u64>())? == sum.to_le_bytes()).then_some(())
 }
 
 /// The rounded `floats` take the place of the `last` ones. Returns their sum.
@@ -146,14 +149,9 @@ fn add_rows(sums: &mut Row, group: &Group) {
 mod tests {
     use super::*;
 
-    fn read(deltas: &mut Deltas, mut body: &[u8], floats: usize) -> Option<Vec<u64>> {
-        let mut all = Vec::new();
-        deltas.take(&mut body, floats, |chunk| {
-            all.extend(chunk.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)));
-            Some(())
-        })?;
-        all.truncate(floats);
-        body.is_empty().then_some(all)
+    fn read(floats: &mut [u64], mut body: &[u8]) -> Option<Vec<u64>> {
+        take(&mut body, floats)?;
+        body.is_empty().then(|| floats.to_vec())
     }
 
     fn noise(turn: u32, nth: usize) -> u64 {
@@ -163,7 +161,7 @@ mod tests {
     #[test]
     fn floats_read_back_rounded_at_every_width_and_any_bits_that_cannot_be_rounded_are_kept() {
         for (floats, dropped) in [(1, 0), (31, 15), (1024, 0), (2100, 15), (2100, 52)] {
-            let (mut sender, mut receiver) = (Deltas::default(), Deltas::default());
+            let (mut sender, mut receiver) = (Deltas::default(), vec![0; floats]);
             for turn in 0..64 {
                 let bits = Vec::from_iter((0..floats).map(|nth| 1f64.to_bits() ^ noise(turn, nth) >> turn));
                 let mut body = Vec::new();
@@ -172,7 +170,7 @@ mod tests {
                     let dropped = if can_round_all(bytemuck::cast_slice(chunk)) { dropped } else { 0 };
                     chunk.iter().map(move |&it| round(it, dropped) << dropped)
                 });
-                assert_eq!(read(&mut receiver, &body, floats), Some(expected.collect()), "turn {turn}");
+                assert_eq!(read(&mut receiver, &body), Some(expected.collect()), "turn {turn}");
             }
         }
     }
@@ -185,7 +183,7 @@ mod tests {
             sender.put(bytemuck::cast_slice(&bits), 0, &mut body);
             body
         });
-        assert!((0..first.len()).all(|end| read(&mut Deltas::default(), &first[..end], 100).is_none()));
-        assert_eq!(read(&mut Deltas::default(), &second, 100), None);
+        assert!((0..first.len()).all(|end| read(&mut [0; 100], &first[..end]).is_none()));
+        assert_eq!(read(&mut [0; 100], &second), None);
     }
 }

@@ -7,6 +7,9 @@
 //!
 //! Such a program's messages are rounded in the log, by half of the error that their superstep may have. A superstep in which any shard
 //! recalls them leaves only the other half to its links.
+//!
+//! A shard's broadcast holds its messages until the shard computes again, so their record need not be written sooner. A member writes
+//! records while it waits for the others at the barrier. Only one that did not wait long enough writes the rest in the next superstep.
 
 mod records;
 
@@ -31,11 +34,8 @@ use crate::coding::Encoder;
 use crate::coding::rounding::ErrorBudget;
 use crate::dense::outgoing::OutgoingValues;
 use crate::plan::shard::SendIndex;
-use crate::replay::deltas::Deltas;
 use crate::replay::{Agreement, Barrier, Record, damaged};
-use crate::{
-    CallScope, Compression, PageBuffer, Plan, ReplayLog, Reservation, Result, Shard, parallel_calls,
-};
+use crate::{CallScope, Compression, PageBuffer, Plan, ReplayLog, Result, Shard, parallel_calls};
 
 /// A record begins with the count of the messages that the shard has received. A checkpoint that has inboxes takes those in early, so
 /// the count is no part of the fingerprint.
@@ -61,9 +61,7 @@ struct ShardLog {
     next: Option<u64>,
     /// It has yet to send these again, one in each superstep.
     ahead: VecDeque<Record>,
-    /// These decode those, in memory that was set aside with them.
-    deltas: Option<(Deltas, Option<Reservation>)>,
-    /// This is the record of the superstep before the `next`, until it gets its messages.
+    /// This is the record of the superstep before the `next`, as long as its messages are only in the shard's broadcast.
     unfinished: Option<Vec<u8>>,
     /// So many of the next superstep's messages have been taken in by a snapshot.
     received_early: u64,
@@ -85,10 +83,9 @@ impl Logging {
             if let Some(ahead) = &ahead {
                 take_vertices(ahead.vertices.record.bytes(), state).ok_or_else(damaged)?;
             }
-            let (ahead, deltas) = ahead.map(|it| (it.sent, (Deltas::default(), it.vertices.room))).unzip();
-            let ahead = ahead.unwrap_or_default();
+            let ahead = ahead.map(|it| it.sent).unwrap_or_default();
             let next = resumed.map_or(0, |it| it.superstep) + ahead.len() as u64;
-            Ok(Mutex::new(ShardLog { next: Some(next), ahead, deltas, unfinished: None, received_early: 0 }))
+            Ok(Mutex::new(ShardLog { next: Some(next), ahead, unfinished: None, received_early: 0 }))
         })?;
         let unlogged = xxh3_64_with_seed(&mesh.attempt().0.to_le_bytes(), u64::MAX);
         let (log, is_exact, fingerprint) = (log.clone(), budget.is_none(), 0.into());
@@ -111,6 +108,7 @@ impl Logging {
         buffer: &mut PageBuffer,
     ) -> Result<Option<Outcome<P>>> {
         let mut own = self.by_shard[index].lock();
+        self.finish(shard, &mut own, broadcast);
         let Some(record) = own.ahead.pop_front() else {
             own.next = None;
             return Ok(None);
@@ -118,10 +116,8 @@ impl Logging {
         // Addressed messages come whether or not they are needed.
         state.inbox.unopened = None;
         let send_indices = shard.read_send_indices(buffer)?;
-        let (mut deltas, room) = own.deltas.take().expect("a shard that is ahead has them");
         let (outcome, parts) =
-            take_sent(record.bytes(), (shard, send_indices), &mut deltas, broadcast).ok_or_else(damaged)?;
-        own.deltas = (!own.ahead.is_empty()).then_some((deltas, room));
+            take_sent(record.bytes(), shard, send_indices, broadcast).ok_or_else(damaged)?;
         self.count(shard.id, parts);
         Ok(Some(outcome))
     }
@@ -158,29 +154,45 @@ impl Logging {
         }
     }
 
-    /// Adds the messages of the shards whose senders have all sent, which the `broadcasts` must still hold. This is best done when the
-    /// superstep's frames have left, so that the log's page faults overlap their time on the network.
-    pub fn finish_records<M: Datum>(&self, plan: &Plan, broadcasts: &[OutgoingValues<M>]) -> Result<()> {
-        let unfinished = plan.shards.iter().zip(broadcasts).zip(&self.by_shard).filter_map(|(shard, own)| {
-            let mut own = own.lock();
-            Some((shard, own.unfinished.take()?, own.next? - 1))
-        });
-        parallel_calls(Vec::from_iter(unfinished), |(), ((shard, broadcast), mut record, superstep)| {
-            if !self.log.is_of_use() {
-                return Ok(());
-            }
-            let messages = &broadcast.messages[..shard.send_index_places() - 1];
-            let mut chain = self.rounding.and_then(|_| self.log.take_chain(shard.id, messages.len()));
-            match self.rounding.zip(chain.as_mut()) {
-                Some((budget, chain)) => {
-                    put_coded(messages, budget.dropped_bits(superstep), chain, &mut record)
-                }
-                None => put_plain(messages, &mut record),
-            }
-            self.log.add_sent(superstep, shard.id, record, chain);
-            Ok(())
-        })
-        .map(drop)
+    /// Adds the messages of the `broadcast` to a shard's unfinished record, if it has one.
+    fn finish<M: Datum>(&self, shard: &Shard, own: &mut ShardLog, broadcast: &OutgoingValues<M>) {
+        let Some((mut record, next)) = own.unfinished.take().zip(own.next).filter(|_| self.log.is_of_use())
+        else {
+            return;
+        };
+        let (messages, superstep) = (&broadcast.messages[..shard.send_index_places() - 1], next - 1);
+        let mut chain = self.rounding.and_then(|_| self.log.take_chain(shard.id, messages.len()));
+        match self.rounding.zip(chain.as_mut()) {
+            Some((budget, chain)) => put_coded(messages, budget.dropped_bits(superstep), chain, &mut record),
+            None => put_plain(messages, &mut record),
+        }
+        self.log.add_sent(superstep, shard.id, record, chain);
+    }
+
+    /// Finishes one record on each thread. Returns whether there was any.
+    pub fn finish_some<M: Datum>(&self, plan: &Plan, broadcasts: &[OutgoingValues<M>]) -> bool {
+        self.finish_at_most(rayon::current_num_threads(), plan, broadcasts)
+    }
+
+    pub fn finish_all<M: Datum>(&self, plan: &Plan, broadcasts: &[OutgoingValues<M>]) {
+        self.finish_at_most(usize::MAX, plan, broadcasts);
+    }
+
+    fn finish_at_most<M: Datum>(&self, most: usize, plan: &Plan, broadcasts: &[OutgoingValues<M>]) -> bool {
+        let shards = plan.shards.iter().zip(broadcasts).zip(&self.by_shard);
+        let unfinished = Vec::from_iter(shards.filter(|(_, own)| own.lock().unfinished.is_some()).take(most));
+        let finish =
+            |(): &mut (), ((shard, broadcast), own): ((&Shard, &OutgoingValues<M>), &Mutex<ShardLog>)| {
+                self.finish(shard, &mut own.lock(), broadcast);
+                Ok(())
+            };
+        !unfinished.is_empty() && parallel_calls(unfinished, finish).is_ok()
+    }
+
+    /// The records so far belong to the chains that end here.
+    pub fn begin_stretch<M: Datum>(&self, first: u64, plan: &Plan, broadcasts: &[OutgoingValues<M>]) {
+        self.finish_all(plan, broadcasts);
+        self.log.begin_stretch(first);
     }
 
     fn count(&self, partition: PartitionId, Parts { head, aggregate_start, messages }: Parts) {
@@ -234,7 +246,7 @@ impl Logging {
         broadcasts: Vec<OutgoingValues<P::Message>>,
     ) {
         states.iter_mut().for_each(|state| state.inbox.unopened = None);
-        let _only_makes_its_partitions_compute_again = self.finish_records(plan, &broadcasts);
+        self.finish_all(plan, &broadcasts);
         drop(broadcasts);
         for ((shard, state), own) in plan.shards.iter().zip(states).zip(self.by_shard) {
             self.log.end_chain(shard.id);

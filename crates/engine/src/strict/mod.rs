@@ -235,6 +235,7 @@ impl<P: Program> Engine<P> for Strict<P> {
     }
 
     fn take_in(&mut self) -> Result<u64> {
+        self.logging.iter().for_each(|logging| logging.finish_all(&self.plan, &self.broadcasts));
         // The messages that have been sent make way for the totals of those that have arrived.
         self.only_broadcast = false;
         let shards = self.plan.shards.iter().zip(&mut self.states).zip(&mut self.broadcasts);
@@ -317,6 +318,10 @@ impl<P: Program> Engine<P> for Strict<P> {
             Logging::begin((mesh, &self.plan), log, resumed, &mut self.states, rounding)?;
         self.logging = Some(logging);
         Ok(barriers)
+    }
+
+    fn begin_stretch(&self, first: u64) {
+        self.logging.iter().for_each(|logging| logging.begin_stretch(first, &self.plan, &self.broadcasts));
     }
 
     fn replay(&mut self, mesh: &Mesh, global: &GlobalState<P>, barrier: &Barrier) -> Result<bool> {
@@ -498,11 +503,12 @@ impl<P: Program> Strict<P> {
         let fingerprint = self.logging.as_ref().map_or(0, Logging::take_fingerprint);
         let start =
             StepReport { any_to_gather: to_gather.contains(&true), from_hubs, fingerprint, ..report() };
+        let log = || self.logging.as_ref().is_some_and(|it| it.finish_some(&plan, &self.broadcasts));
+        let round = if self.logging.is_some() { round.meanwhile(&log) } else { round };
         // The first hop ends within the worker row. The second crosses the rows, and its end is the barrier.
         let (second_hop, own_worker_row) =
             round.turn(CallScope::Aggregating.run(|| self.report(shards.into_inner(), start)))?;
         arrivals.relay.finish::<P>(mesh.rank(), &second_hop)?;
-        self.logging.as_ref().map_or(Ok(()), |logging| logging.finish_records(&plan, &self.broadcasts))?;
         let (worker_rows, mut cost) = second_hop.finish(StepReport::merge::<P>(own_worker_row)?.0)?;
         if worker_rows.iter().any(|report| report.any_to_gather) {
             cost = cost + self.send_for_gathering(mesh, &to_gather, &receive)?;

@@ -199,6 +199,23 @@ fn no_member_passes_a_barrier_before_the_last_has_come() {
 }
 
 #[test]
+fn members_work_while_they_wait_and_endless_work_holds_no_round_up() {
+    let pieces = AtomicU64::new(0);
+    on_each(Tls::Always, (7, Relayed), Duration::from_secs(60), |mesh| {
+        let work = || {
+            pieces.fetch_or(1 << mesh.rank().0, Ordering::SeqCst);
+            thread::yield_now();
+            true
+        };
+        while mesh.rank() == Rank(0) && pieces.load(Ordering::SeqCst) != 0b111_1110 {
+            thread::sleep(Duration::from_millis(1));
+        }
+        let receive = |_, _, _| Ok::<_, Error>(());
+        mesh.round(&receive).meanwhile(&work).finish().unwrap();
+    });
+}
+
+#[test]
 fn a_stalled_receiver_stops_its_sender_and_its_relay_instead_of_making_them_grow() {
     clear_and_encrypted(|tls| {
         for (members, exchange) in [(2, Direct), (4, Relayed)] {

@@ -282,6 +282,12 @@ impl Transport {
         self.poll_with(&mut poller, timeout).0
     }
 
+    /// As [`Self::poll`], without waiting. Returns whether anything has happened.
+    pub fn has_news(&self) -> bool {
+        let mut poller = self.poller.lock();
+        std::mem::take(&mut poller.has_news) | self.poll_with(&mut poller, Duration::ZERO).1
+    }
+
     /// Reads all that has arrived by now, after any other thread that polls.
     pub fn poll_now(&self) {
         let mut poller = self.poller.lock();

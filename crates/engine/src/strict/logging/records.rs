@@ -7,8 +7,10 @@
 //! vertices   value ...  awake
 //! ```
 //!
-//! What a log costs is its fresh pages. So messages that may be rounded are [coded](Deltas) against those of the
+//! What a log costs is its fresh pages. So messages that may be rounded are [coded](deltas) against those of the
 //! superstep before. The `FIRST` of such a chain needs no other record.
+
+use std::any::Any;
 
 use lockstep_program::{Datum, Program};
 
@@ -17,7 +19,7 @@ use crate::bits::{self, Set};
 use crate::dense::outgoing::OutgoingValues;
 use crate::plan::shard::SendIndex;
 use crate::replay::Chain;
-use crate::replay::deltas::{CHUNK_FLOATS, Deltas};
+use crate::replay::deltas;
 use crate::strict::computed::Computed;
 use crate::strict::inbox::Inbox;
 use crate::strict::received::Received;
@@ -79,11 +81,11 @@ pub fn put_coded<M: Datum>(messages: &[M], dropped_bits: u32, chain: &mut Chain,
     chain.deltas.put(M::encoded(messages).as_chunks().0, dropped_bits, record);
 }
 
-/// Reads a whole record of what a shard has sent, and also returns its parts. The `deltas` must have read the record before.
+/// Reads a whole record of what a shard has sent, and also returns its parts. The shard's broadcast must still have the record before.
 pub fn take_sent<'a, P: Program>(
     record: &'a [u8],
-    (shard, send_indices): (&Shard, &[SendIndex]),
-    deltas: &mut Deltas,
+    shard: &Shard,
+    send_indices: &[SendIndex],
     OutgoingValues { senders, messages, .. }: &mut OutgoingValues<P::Message>,
 ) -> Option<(Outcome<P>, Parts<'a>)> {
     let mut input = record;
@@ -101,15 +103,15 @@ pub fn take_sent<'a, P: Program>(
     let (head, kind) = (&record[..record.len() - input.len()], u8::decode(input)?);
     let parts = Parts { head, aggregate_start, messages: input };
     messages.resize_with(shard.send_index_places(), Default::default);
-    let of_all = &mut messages[..shard.send_index_places() - 1];
+    let of_all = ..shard.send_index_places() - 1;
     if kind != PLAIN {
+        let floats = &mut (messages as &mut dyn Any).downcast_mut::<Vec<f64>>()?[of_all];
         if kind == FIRST {
-            *deltas = Deltas::default();
+            floats.fill(0.0);
         }
-        let (floats, mut chunks) = (of_all.len(), of_all.chunks_mut(CHUNK_FLOATS));
-        deltas.take(input, floats, |mut chunk| Datum::decode_all(&mut chunk, chunks.next()?))?;
+        deltas::take(input, bytemuck::cast_slice_mut(floats))?;
     } else if have_all_sent {
-        Datum::decode_all(input, of_all)?;
+        Datum::decode_all(input, &mut messages[of_all])?;
     } else {
         for vertex in senders.members() {
             messages[send_indices[vertex].place as usize] = Datum::decode(input)?;
