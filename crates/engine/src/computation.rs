@@ -33,6 +33,8 @@ pub struct ProgramInfo {
     pub weights: Weights,
     pub properties: Properties,
     pub has_combiner: bool,
+    /// Whether its messages are floats that are added up, with no error declared. Their sums' last bits then change with the workers.
+    pub has_unbounded_sums: bool,
     pub any_order: bool,
     /// Messages or requests.
     pub sends_by_id: bool,
@@ -71,6 +73,7 @@ impl ProgramInfo {
             in_edges,
             weights,
             has_combiner: combines,
+            has_unbounded_sums: false,
             any_order: delivery == Delivery::AnyOrder,
             sends_by_id: sends_by_id || requests,
             requests,
@@ -106,12 +109,12 @@ impl ProgramInfo {
     }
 
     /// Whether a job's strict supersteps can be [replayed](Computation::replay). Its code must be known to be deterministic, and its
-    /// vertices must talk only by combined messages to all their neighbours.
+    /// vertices must talk only by combined messages to all their neighbours. Sums of floats that declare no error would differ in the second run.
     pub fn may_replay(&self, spec: &JobSpec) -> bool {
         let is_deterministic = spec.program.code.is_none_or(|code| code.kind == CodeKind::Library);
         let only_broadcasts = self.in_edges == InEdges::Ignored
             && !(self.sends_by_id || self.views_neighbours || self.changes_graph || self.contracts);
-        let combines = self.has_combiner && spec.combine;
+        let combines = self.has_combiner && spec.combine && !self.has_unbounded_sums;
         is_deterministic
             && only_broadcasts
             && combines

@@ -1,8 +1,9 @@
 //! Makes any [`Program`] an [`AnyProgram`], and chooses the engine that runs it.
 
+use std::any::TypeId;
 use std::sync::Arc;
 
-use lockstep_program::{Delivery, Fold, Program};
+use lockstep_program::{Delivery, Fold, Precision, Program, Sum};
 
 use crate::change::Changing;
 use crate::computation::{AnyProgram, Computation, ProgramInfo, Settings};
@@ -19,6 +20,9 @@ pub fn erase<P: Program>(program: P) -> Arc<dyn AnyProgram> {
 impl<P: Program> AnyProgram for P {
     fn program_info(&self) -> ProgramInfo {
         CallScope::Building.run(|| ProgramInfo {
+            has_unbounded_sums: [TypeId::of::<Sum<f64>>(), TypeId::of::<Sum<f32>>()]
+                .contains(&TypeId::of::<P::Combiner>())
+                && matches!(self.precision(), Precision::Exact),
             required_vertices: self.required_vertices(),
             columns: self.rows(&[], &P::Aggregator::identity()).columns,
             is_undirected: self.is_undirected(),

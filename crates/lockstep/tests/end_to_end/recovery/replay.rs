@@ -1,13 +1,14 @@
 //! Survivors keep their values, and only the lost share computes again.
 
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use lockstep_protocol::{JobState, JobStatus};
 
 use crate::support::Storage::{Bucket, Folder};
 use crate::support::network_rig::{CHECKSUM, Job, NetworkRig, PAGERANK, SSSP, Target};
-use crate::support::own_programs::compile_example;
+use crate::support::own_programs::{compile, compile_example};
+use crate::support::scripts::in_repository;
 use crate::support::{Signal, Storage, graphs, side_by_side};
 
 const WORKERS: u32 = 8;
@@ -73,15 +74,30 @@ fn a_job_that_is_repeatable_or_has_no_combiner_rolls_back() {
     });
 }
 
+/// The engine knows that `sum` adds floats, and keeps no log. Of another combiner it learns only in the replay.
 #[test]
 fn sums_of_floats_that_declare_no_error_and_change_their_order_are_rolled_back() {
-    let mut rig = four_machines(Folder, "");
-    compile_example(&rig.place.site, "pagerank");
-    let (mut job, _) = start(&rig, ("pagerank.so --iterations 300 --damping 0.99 --tolerance 1e-13", ""), "");
-    rig.lose_with_disks(&["w2", "w3"]);
-    let report = job.finish();
-    assert_eq!((report.attempt.0, report.supersteps_replayed), (2, 0));
-    assert!(rig.logs().values().any(|log| log.contains("has differed from its first run")));
+    side_by_side(
+        [("sum", false), ("Fold(float, lambda a, b: a + b, 0.0)", true)],
+        |(combiner, tries_a_replay)| {
+            let mut rig = four_machines(Folder, "");
+            let (site, example) =
+                (&rig.place.site, fs::read_to_string(in_repository("examples/pagerank.py")));
+            let source = example.unwrap().replace("combiner=sum", &format!("combiner={combiner}"));
+            site.write(
+                "pagerank.py",
+                source.replace(", **fast", "").replace("import Sum", "import Fold, Sum"),
+            );
+            compile(site, &site.path("pagerank.py"), "pagerank");
+            let (mut job, _) =
+                start(&rig, ("pagerank.so --iterations 300 --damping 0.99 --tolerance 1e-13", ""), "");
+            rig.lose_with_disks(&["w2", "w3"]);
+            let report = job.finish();
+            assert_eq!((report.attempt.0, report.supersteps_replayed), (2, 0));
+            let has_differed = rig.logs().values().any(|log| log.contains("has differed from its first run"));
+            assert_eq!(has_differed, tries_a_replay);
+        },
+    );
 }
 
 #[test]
