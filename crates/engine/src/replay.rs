@@ -16,7 +16,7 @@ use std::sync::{Arc, Weak};
 
 use lockstep_net::Mesh;
 use lockstep_protocol::{CheckpointId, PartitionId, Rank};
-use lockstep_recovery::replay::{self, Log};
+use lockstep_recovery::replay::{self, Log, Offer};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -196,7 +196,7 @@ impl ReplayLog {
             let log = self.log.lock();
             (log.offer(resumed, mesh.rank()), Vec::from_iter(log.barriers_from(first).cloned()))
         };
-        let best = mesh.all_reduce(offer, Option::max)?;
+        let best = mesh.all_reduce(offer, Option::max)?.filter(Offer::is_worth_a_replay);
         // Guests log through a replay in one chain, which may pass an earlier attempt's checkpoint.
         let is_chained = |&id: &PartitionId| {
             self.log.lock().sent(first, id).is_some_and(|record| record.0.is_chained == Some(true))

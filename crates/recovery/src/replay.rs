@@ -7,6 +7,9 @@
 //! Each partition has a position of its own, so a torn barrier and a loss during a replay are no special cases. Any part of a log may be
 //! missing. A partition that lacks anything computes again from the checkpoint, and without the barriers all do, which is a rollback.
 //!
+//! No checkpoint can be taken within a replay, so losses that come faster than it ends would keep the job at the same one for ever. The
+//! members therefore replay from one checkpoint only a few times, and then roll back to it.
+//!
 //! Invariant: no partition is more than one superstep past the last replayed barrier. So whatever a partition has read was sent in a
 //! replayed superstep, whose second run the driver compares with its first.
 
@@ -15,12 +18,17 @@ use std::collections::{BTreeMap, VecDeque};
 use lockstep_protocol::{Attempt, CheckpointId, CoordinatorId, PartitionId, Rank};
 use serde::{Deserialize, Serialize};
 
+/// The leader hurries the next checkpoint on from the second of them, so losses that leave time for it never use these up.
+const MOST_REPLAYS_A_CHECKPOINT: u32 = 3;
+
 /// An attempt and its author. Two logs describe the same run of a job if they have last served the same attempt.
 pub type Era = (Attempt, CoordinatorId);
 
 /// One member's. `R` is the driver's record of a barrier or of what a partition has sent, and `V` has a partition's vertices.
 pub struct Log<R, V> {
     era: Option<Era>,
+    /// The superstep at which the era began, and how many replays in a row have begun there.
+    replays: (u64, u32),
     supersteps: BTreeMap<u64, Superstep<R>>,
     /// Each comes with the superstep that it would compute next.
     vertices: BTreeMap<PartitionId, (u64, V)>,
@@ -37,7 +45,16 @@ pub struct Offer {
     era: Era,
     /// This is the first superstep whose barrier it lacks.
     end: u64,
+    /// So many have begun at the checkpoint before.
+    replays: u32,
     pub rank: Rank,
+}
+
+impl Offer {
+    /// The members roll back unless this holds of the greatest.
+    pub fn is_worth_a_replay(&self) -> bool {
+        self.replays < MOST_REPLAYS_A_CHECKPOINT
+    }
 }
 
 /// A partition that has computed beyond the checkpoint.
@@ -49,7 +66,7 @@ pub struct Ahead<R, V> {
 
 impl<R, V> Default for Log<R, V> {
     fn default() -> Self {
-        Log { era: None, supersteps: BTreeMap::new(), vertices: BTreeMap::new() }
+        Log { era: None, replays: (0, 0), supersteps: BTreeMap::new(), vertices: BTreeMap::new() }
     }
 }
 
@@ -100,7 +117,8 @@ impl<R: Clone, V> Log<R, V> {
         let era = self.era.filter(|&(attempt, _)| resumed.is_none_or(|it| it.attempt <= attempt))?;
         let first = resumed.map_or(0, |it| it.superstep);
         let end = first + self.barriers_from(first).count() as u64;
-        (end > first).then_some(Offer { era, end, rank })
+        let replays = if self.replays.0 == first { self.replays.1 } else { 0 };
+        (end > first).then_some(Offer { era, end, replays, rank })
     }
 
     /// Begins an `era` at the superstep `first`, after the members have agreed on the `best` offer. Returns the partitions that are ahead,
@@ -112,7 +130,8 @@ impl<R: Clone, V> Log<R, V> {
         best: Option<Offer>,
         fits: impl Fn(PartitionId, &V) -> bool,
     ) -> BTreeMap<PartitionId, Ahead<R, V>> {
-        let mut old = std::mem::replace(self, Log { era: Some(era), ..Log::default() });
+        let replays = (first, best.map_or(0, |best| best.replays + 1));
+        let mut old = std::mem::replace(self, Log { era: Some(era), replays, ..Log::default() });
         let Some(Offer { end, .. }) = best.filter(|best| Some(best.era) == old.era) else {
             return BTreeMap::new();
         };

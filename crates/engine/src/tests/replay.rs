@@ -505,6 +505,20 @@ fn a_loss_after_the_last_superstep_is_replayed_to_the_end_even_from_the_start() 
 }
 
 #[test]
+fn members_roll_back_rather_than_replay_from_one_checkpoint_for_a_fourth_time() {
+    let [edges, _] = graphs();
+    let mut job = Job::new(program::<Checksum>(&[]), &edges);
+    job.checkpoints_at = |superstep| superstep == 2;
+    let replace_one_after = |superstep: u64| {
+        let replayed = job.run(Cut::Amid(superstep)).replayed;
+        job.workers[superstep as usize % 6].log.clear();
+        replayed
+    };
+    assert_eq!([5, 6, 7, 8, 9, 10].map(replace_one_after), [0, 3, 4, 5, 0, 7]);
+    assert!(job.run(Cut::Never).outcome.values == serial::run(program::<Checksum>(&[]), &edges).0);
+}
+
+#[test]
 fn a_member_that_has_missed_an_attempt_computes_again() {
     let [edges, _] = graphs();
     let mut job = Job::new(program::<Checksum>(&[]), &edges);

@@ -10,8 +10,8 @@ use super::{Assignment, Result};
 use crate::coverage::Seen;
 use crate::graph::{File, Graph, Vertex};
 
-/// A replayed superstep is this many times as quick as an ordinary one.
-const SPEED_UP: u32 = 8;
+/// In each job, a replayed superstep is one of these many times as quick as an ordinary one.
+const SPEED_UPS: [u32; 4] = [1, 1, 2, 8];
 
 /// One job in this many has a program that allows no replay.
 const JOBS_A_PLAIN_ONE: u64 = 4;
@@ -48,6 +48,7 @@ impl Replayer {
             || spec.checkpoint_every == Some(0));
         let best =
             assignment.all_reduce(self.log.offer(plan.resumed_from(), assignment.rank), Option::max).await?;
+        let best = best.filter(Offer::is_worth_a_replay);
         let offered = self.log.barriers_from(state.superstep).copied();
         let offered = Vec::from_iter(
             offered.filter(|_| best.is_some_and(|Offer { rank, .. }| rank == assignment.rank)),
@@ -65,8 +66,9 @@ impl Replayer {
             return Ok(true);
         }
         (state.superstep..).zip(&barriers).for_each(|(superstep, &it)| self.log.add_barrier(superstep, it));
+        let speed_up = SPEED_UPS[xxh3_64_with_seed(&[], graph.job.0) as usize % SPEED_UPS.len()];
         for barrier in barriers {
-            assignment.work_for(superstep_time / SPEED_UP).await?;
+            assignment.work_for(superstep_time / speed_up).await?;
             let exchanged = self.exchange(assignment, graph, state, || false).await;
             if exchanged.inspect_err(|_| world.see(Seen::ReplayCutShort))?.0 != barrier {
                 world.see(Seen::ReplayDiffered);
