@@ -30,6 +30,9 @@ pub(crate) trait Backend: Any + Send + Sync {
     fn list(&self, folder: &str) -> Result<Vec<Object>>;
     fn list_from(&self, prefix: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<Object>>;
     fn list_since(&self, folder: &str, least_name: &str) -> Result<Vec<Object>>;
+    fn list_page_from(&self, _path: &str) -> Result<Vec<Object>> {
+        Ok(Vec::new())
+    }
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>>;
     fn put(&self, path: &str, content: Bytes, existing: Existing) -> Result<()>;
     /// Who may read an object in a bucket is for the bucket's policy to say.

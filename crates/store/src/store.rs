@@ -239,6 +239,12 @@ impl Store {
         self.call().list_since(self.checked(folder)?, least_name).map(|objects| self.sorted(objects))
     }
 
+    /// Lists as many objects as one request gives, from about this `path` on. It gives none in a store that cannot begin a listing
+    /// there, and may leave some out on a server whose order is its own. So it proves no object's absence.
+    pub fn list_page_from(&self, path: &str) -> Result<Vec<Object>> {
+        self.call().list_page_from(self.checked(path)?).map(|objects| self.sorted(objects))
+    }
+
     fn sorted(&self, mut objects: Vec<Object>) -> Vec<Object> {
         objects.sort_unstable_by(|a, b| a.path.cmp(&b.path));
         objects.into_iter().map(|object| self.described(object)).collect()

@@ -20,6 +20,9 @@ use crate::{Error, Result};
 
 const LOOKS_AT_ONCE: usize = 32;
 
+/// A bucket lists this many keys in one request.
+const PAGE_FILES: usize = 1000;
+
 const LOOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 type PathTest<'a> = dyn Fn(&str) -> bool + 'a;
@@ -100,6 +103,26 @@ impl FileSet {
         // takes a request to find out, which is spared for a name that may be empty text.
         Ok(next.is_some_and(|object| object.path.starts_with(&folder))
             || Encoding::from_name(&empty.path) != Encoding::Plain && FileSet::of_file(&url)?.is_none())
+    }
+
+    /// Returns all the files of a large set in a bucket as they are now, or else `None`. A new listing must ask for one page after
+    /// another, but here it is known where each begins.
+    pub(super) fn list_all_pages_at_once(&self) -> Option<Vec<Object>> {
+        let store =
+            (self.files.len() > PAGE_FILES).then(|| open(&self.root).ok())?.filter(|it| !it.is_local())?;
+        let list = |listed: &[Object]| {
+            let mut found = Vec::new();
+            while let Some(next) = listed.get(found.len()) {
+                let page = store.list_page_from(&next.path).ok()?;
+                let in_page = |file: &Object| page.binary_search_by(|it| it.path.cmp(&file.path)).ok();
+                let rest = &listed[found.len()..];
+                in_page(next)?;
+                found.extend(rest.iter().map_while(in_page).map(|index| page[index].clone()));
+            }
+            Some(found)
+        };
+        let list_all = || self.files.par_chunks(PAGE_FILES).map(list).collect::<Option<Vec<_>>>();
+        Some(at_once(self.files.len().div_ceil(PAGE_FILES), list_all).ok()??.concat())
     }
 
     /// Returns the files as they are now, one by one, without those that are gone.

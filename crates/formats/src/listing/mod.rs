@@ -180,10 +180,14 @@ impl Listing {
     /// Fails if a listed file now has another version or other content. One that is gone matters only if it is read again.
     pub fn check_unchanged(&self) -> Result<()> {
         for listed in self.all_sets() {
-            let files = match (!listed.root.is_empty()).then(|| FileSet::find(&listed.url)) {
+            let find = || {
+                let find_anew = || FileSet::find(&listed.url).map(|found| found.files);
+                listed.list_all_pages_at_once().map_or_else(find_anew, Ok)
+            };
+            let files = match (!listed.root.is_empty()).then(find) {
                 // Something that cannot be listed has turned up, such as a link whose target has been deleted.
                 None | Some(Err(Error::BadInput(_) | Error::Inaccessible { .. })) => listed.look_again()?,
-                Some(found) => found?.files,
+                Some(found) => found?,
             };
             for now in files {
                 if let Ok(index) = listed.files.binary_search_by(|file| file.path.cmp(&now.path))

@@ -242,6 +242,20 @@ impl Backend for Bucket {
         Ok(named.map(|(name, it)| describe(join(folder, &name), it)).collect())
     }
 
+    fn list_page_from(&self, path: &str) -> Result<Vec<Object>> {
+        if self.root.client.azure_credentials.is_some() {
+            return Ok(Vec::new());
+        }
+        let prefix = key_prefix(&self.root);
+        let mut offset = format!("{prefix}{path}");
+        offset.pop();
+        let (objects, _) =
+            runtime()?.block_on(prefix_listing::list(&self.root, &prefix, (&offset, true), 0))?;
+        let under_root =
+            |it: &ObjectMeta| Some(describe(it.location.as_ref().strip_prefix(&prefix)?.into(), it));
+        Ok(objects.iter().filter_map(under_root).collect())
+    }
+
     fn sample_names(&self, folder: &str, most: usize) -> Result<Vec<String>> {
         let (objects, odd_paths) = self.list_at_most(folder, most)?;
         let paths = objects.iter().map(|it| &it.path).chain(&odd_paths).take(most);
