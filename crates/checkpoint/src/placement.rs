@@ -48,7 +48,7 @@ pub(crate) struct Group {
     pub tolerated_machine_losses: usize,
     /// Whether it must also survive the loss of any one zone.
     pub has_zones: bool,
-    /// With one fragment on each domain, this code survives both.
+    /// With one fragment on each domain, this code survives both, and in a large group one more loss besides.
     pub code: ErasureCode,
 }
 
@@ -139,7 +139,10 @@ impl Group {
         let zones =
             domains.chunk_by(|one, other| one.zone == other.zone).filter(|zone| zone[0].zone.is_some());
         let largest_zone = zones.map(<[_]>::len).max().filter(|&largest| largest < count);
-        let parity = tolerated_machine_losses.max(largest_zone.unwrap_or(0));
+        // Without a fragment to spare, any loss would have all segments coded again, while the job recovers over the same links.
+        // Among many domains, that fragment costs little.
+        let spare = usize::from(count > MOST_WORKERS_IN_A_GROUP);
+        let parity = (tolerated_machine_losses.max(largest_zone.unwrap_or(0)) + spare).min(count - 1);
         let code = ErasureCode { data: (count - parity) as u8, parity: parity as u8 };
         Group {
             domains: first..first + count,

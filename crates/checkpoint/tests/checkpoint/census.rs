@@ -149,6 +149,19 @@ fn a_replaced_machine_costs_little_traffic_and_a_joiner_none() {
 }
 
 #[test]
+fn among_many_machines_a_checkpoint_needs_no_repair_after_the_loss_of_one() {
+    for (machines, zones) in [(17, 0), (30, 0), (100, 0), (31, 3)] {
+        let mut cluster = Cluster::new(machines, 2, zones);
+        cluster.protect();
+        cluster.workers.retain(|worker| worker.machine != 4);
+        assert_eq!(cluster.protect(), 0.0, "{machines} machines");
+        let quarter = (machines - 1).div_ceil(4);
+        assert!(cluster.survives(|worker| worker.machine >= machines - quarter));
+        assert!((0..zones).all(|zone| cluster.survives(|worker| worker.machine % zones == zone)));
+    }
+}
+
+#[test]
 fn the_files_of_leavers_move_to_those_that_stay() {
     for staying in [1, 3, 6] {
         let mut cluster = Cluster::new(8, 1, 0);
