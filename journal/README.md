@@ -129,6 +129,8 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [confined-recovery](confined-recovery.md): Replaying only the lost partitions from local logs was faster on PageRank, but replicas serve every program, so we keep those.
 - [replay](replay.md): Survivors log their vertices' messages in memory, and a fingerprint at each barrier decides whether a replay stands.
 - [cheaper-replay](cheaper-replay.md): The log keeps rounded differences, and a recovery no longer evicts it to plan.
+- [log-at-the-barrier](log-at-the-barrier.md): A worker writes its log while it waits for the others, and keeps none for sums that could not be replayed.
+- [recovery-on-32-machines](recovery-on-32-machines.md): Half of a recovery was a read that shared its links with a repair, which one spare fragment makes needless.
 - [checkpoint-interval](checkpoint-interval.md): The interval follows Young's rule from the measured cost, and shortens when failures outrun it.
 - [checkpoints-outlive-processes](checkpoints-outlive-processes.md): Checkpoints are files that workers keep, which replaces donors, reserves and salvage. It lists the steps that are left.
 - [scheduler](scheduler.md): One function serves jobs by priority, and backfills by preemption. A machine is lost in one attempt.
@@ -170,6 +172,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [readers-and-the-marker](readers-and-the-marker.md): Once the marker may have been tried no part changes, and a copied output is judged by its checksums.
 - [blocked-outputs](blocked-outputs.md): Parts are written beside the last checkpoint, and a job that cannot write them gives up its workers.
 - [commit-requests](commit-requests.md): The staging has one folder for each try, and each part is published once.
+- [the-ending-in-sequence](the-ending-in-sequence.md): The input's pages are checked at once, and a lost attempt's uploads are freed before the commit.
 - [output-settlement](output-settlement.md): Every ending of a job drives its output to the state that this end demands.
 - [own-files](own-files.md): The cluster deletes files by the names that it writes, and never a folder of its store whole.
 - [store](store.md): Folders use `std::fs` and buckets `object_store`, behind the same two atomic calls.

@@ -26,8 +26,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [One lost reply from Azure fails `generate` and a call with a large table](one-lost-reply-fails-a-large-table-and-generate.md)
 - [A graph with one hub pauses at the loss of a nearly empty worker](one-hub-makes-any-loss-pause-the-job.md)
 - [Many small files are not in the budget](many-small-files-are-not-in-the-budget.md)
-- [The parts of a lost attempt fill the output's disk](lost-attempts-parts-fill-the-outputs-disk.md)
-- [Losses that come faster than a replay stop the job](losses-that-outpace-a-replay-stop-the-job.md)
 - [Long URLs of one host take a worker past its memory limit](long-urls-of-one-host-pass-the-memory-limit.md)
 - [A long chain crawls under the advised memory](long-chain-crawls-under-the-advised-memory.md)
 - [A late piece spoils an output under SSE-KMS](late-piece-spoils-an-output-under-sse-kms.md)
@@ -622,6 +620,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 ## Hangs
 
 - [A frozen interpreter hung its job](a-frozen-interpreter-hung-its-job.md)
+- [The parts of a lost attempt filled the output's disk](lost-attempts-parts-fill-the-outputs-disk.md)
+- [Losses that came faster than a replay stopped the job](losses-that-outpace-a-replay-stop-the-job.md)
 - [A worker that is too small for a job keeps it trying a checkpoint](a-small-worker-vouches-for-a-checkpoint.md)
 - [A client on a third mount of an earlier release's store names its files by the leader's alias](a-third-mount-of-an-earlier-releases-store.md)
 - [A client names its files by the leader's mount, which a move has retired](a-client-follows-a-leader-to-a-retired-url.md)

@@ -132,9 +132,8 @@ pub fn stage<T>(
     })
 }
 
-/// A log that has lost its tail gives out an attempt's number again, but never under the same author.
 fn try_folder(attempt: Attempt, author: CoordinatorId, nth: u32) -> String {
-    format!("{attempt}-{}-{nth}", author.0 as u32)
+    format!("{}{nth}", outputs::tries_prefix(attempt, author))
 }
 
 /// Divides shards that have so many `vertices` into parts, each of which begins with a shard that has some.

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backend::STAGING_SENTINEL;
 pub use crate::claims::{ANNOUNCEMENT_PREFIX, CLAIM_PREFIX, STAGING_PREFIX, claims_folder, is_claims_folder};
-pub use crate::staged_names::{SUCCESS, is_upload_record, published_name};
+pub use crate::staged_names::{SUCCESS, is_upload_record, published_name, tries_prefix};
 use crate::{Error, Result, Store, calls, real_url, split_url};
 
 /// The start of a witness's name, which the [tag](crate::IncompleteUpload::tag) of an upload follows. A witness is an

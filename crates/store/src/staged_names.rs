@@ -9,6 +9,8 @@
 //! staging/ATTEMPT-AUTHOR-TRY/part-00007.parquet.lockstep-upload-TAG    the record of a part that waits as an upload
 //! ```
 
+use lockstep_protocol::{Attempt, CoordinatorId};
+
 /// The empty file that is published last.
 pub const SUCCESS: &str = "_SUCCESS";
 
@@ -17,6 +19,12 @@ const RECORD_MARK: &str = ".lockstep-upload-";
 
 /// The commits of earlier releases have each record in a folder of this name.
 const OLD_RECORDS_FOLDER: &str = "lockstep-uploads";
+
+/// Returns how the folders of an attempt's tries begin. A log that has lost its tail gives out an attempt's number again, but never under
+/// the same author.
+pub fn tries_prefix(attempt: Attempt, author: CoordinatorId) -> String {
+    format!("{attempt}-{}-", author.0 as u32)
+}
 
 /// Returns the name of a record of the upload with this [tag](crate::IncompleteUpload::tag).
 pub(crate) fn record_name(tag: &str, name: &str) -> String {

@@ -114,6 +114,8 @@ pub struct JobRecord {
     pub attempt: Option<AttemptRecord>,
     /// The number of the newest attempt, or 0. It outlives the job, and unlike the status's it counts moves.
     pub last_attempt: Attempt,
+    /// The attempts before the present one, with their authors.
+    pub earlier_attempts: Vec<(Attempt, CoordinatorId)>,
     /// The most memory that a member of any of its attempts has had.
     pub most_memory_bytes: u64,
     /// The attempts that moves have begun, oldest first, without those that turned into rollbacks.
@@ -396,6 +398,7 @@ impl JobRecord {
             start: None,
             attempt: None,
             last_attempt: Attempt(0),
+            earlier_attempts: Vec::new(),
             most_memory_bytes: 0,
             moves: Vec::new(),
             graph: Vec::new(),
@@ -639,7 +642,7 @@ impl JobRecord {
             JobEvent::Unsettled => self.is_unsettled = true,
             JobEvent::Ended => {
                 self.stage = Stage::Ended;
-                (self.attempt, self.commit, self.reliance) = Default::default();
+                (self.attempt, self.earlier_attempts, self.commit, self.reliance) = Default::default();
                 (self.graph, self.checkpoints, self.ancestry, self.retracted_files) = Default::default();
             }
         }
@@ -675,6 +678,7 @@ impl JobRecord {
         let next = Ancestor { attempt: plan.attempt, author, members, owners, last_superstep: u64::MAX };
         self.ancestry.begin_attempt(next, resume_from);
         self.last_attempt = plan.attempt;
+        self.earlier_attempts.extend(self.attempt.as_ref().map(|it| (it.plan.attempt, it.plan.author)));
         let limits = assignment.members.iter().map(|member| member.worker.memory_bytes);
         self.most_memory_bytes = limits.fold(self.most_memory_bytes, u64::max);
         let kept = BTreeSet::from_iter(assignment.members.iter().map(|member| member.worker.incarnation));

@@ -14,7 +14,7 @@ use crate::io::Io;
 use crate::ledger::{Commit, Fingerprint};
 
 /// The start of a copy's name. Like a marker, each has a name of its own.
-const PREFIX: &str = "commit-";
+pub(super) const PREFIX: &str = "commit-";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct StagedCommit {

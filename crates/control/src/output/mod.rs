@@ -19,6 +19,7 @@
 //! |---|---|
 //! | `claim`, `rivals`, `uploads` | Winning the folder against other jobs, and releasing it |
 //! | `tenure` | Keeping the claim and the staging folder while the job runs |
+//! | `lost_parts` | Freeing what earlier attempts have staged |
 //! | `commit` | Checking the staged files before they are named in the log |
 //! | `publication`, `window`, `marker` | Publishing and verifying the parts, and then creating `_SUCCESS` |
 //! | `retraction`, `late_files` | Emptying the output again if a part is lost before that, and keeping it empty |
@@ -36,6 +37,7 @@ pub(crate) mod inspection;
 pub(crate) mod late_files;
 mod legacy;
 mod lost_commit;
+pub(crate) mod lost_parts;
 pub(crate) mod marker;
 pub(crate) mod original;
 pub(crate) mod patience;

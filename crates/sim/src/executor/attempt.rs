@@ -300,10 +300,11 @@ impl Executor {
 
     async fn write(&self, assignment: &Assignment, state: &File) -> Result<Staged> {
         let ControlChannel { process, job, .. } = &*assignment.control_channel;
-        let (attempt, first, tries) = (assignment.plan.attempt, state.vertices[0].id.0, Cell::new(0));
+        let prefix = lockstep_store::outputs::tries_prefix(assignment.plan.attempt, assignment.plan.author);
+        let (first, tries) = (state.vertices[0].id.0, Cell::new(0));
         let put = async || {
             tries.update(|count| count + 1);
-            let name = format!("{attempt}-{}/part-{first:05}.tsv", tries.get());
+            let name = format!("{prefix}{}/part-{first:05}.tsv", tries.get());
             assignment.work_for(self.plan().superstep_time).await?;
             let call = StoreCall::Put(state.encode().into());
             storage::call(process, &job.staging.url, &name, call).await.map_err(of_store)?;

@@ -18,6 +18,7 @@ use std::time::Duration;
 use object_store::path::Path;
 use object_store::{Attributes, GetResult, PutMode};
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Runtime;
 
 use super::lateness::Remedy;
 use super::multipart::{Begun, Multipart, tag};
@@ -120,6 +121,15 @@ impl PendingUpload {
                 outcome.map(|_| None)
             }
         }
+    }
+
+    /// Aborts an upload that will not be finished, without waiting. Its record goes too, or whoever deletes the folder would need three
+    /// requests to learn that nothing is left to abort.
+    pub fn give_up(self, upload: Multipart, runtime: &Runtime) {
+        runtime.spawn(async move {
+            upload.target.abort_upload(&upload.id).await?;
+            self.begun.delete().await
+        });
     }
 
     /// Writes the record of an upload whose data is durable, and leaves the upload itself incomplete.

@@ -83,6 +83,16 @@ impl BucketUpload {
     }
 }
 
+impl Drop for BucketUpload {
+    fn drop(&mut self) {
+        if let Some((upload, pending)) = self.multipart.take().zip(self.pending.take())
+            && let Ok(runtime) = runtime()
+        {
+            pending.give_up(upload.keep(), runtime);
+        }
+    }
+}
+
 impl Upload for BucketUpload {
     fn write(&mut self, mut bytes: &[u8]) -> Result<()> {
         while !bytes.is_empty() {

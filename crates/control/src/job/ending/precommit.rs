@@ -12,6 +12,7 @@ use crate::job::context::Context;
 use crate::job::status::Meter;
 use crate::ledger::{Commit, JobEvent, JobRecord};
 use crate::output::commit::{self, Flaw};
+use crate::output::lost_parts;
 use crate::output::patience::Patience;
 use crate::output::receipt::Receipt;
 use crate::output::tenure::Tenure;
@@ -19,6 +20,7 @@ use crate::output::tenure::Tenure;
 /// What must hold before the commit is logged. The folder is checked while members write their parts.
 pub(crate) struct Precommit {
     keeper: Task<Error>,
+    freeing: Option<Task<Result<(), Error>>>,
     /// It gives a commit that the log has lost, if that has begun to fill the folder.
     folder: Task<Result<Option<Commit>, Error>>,
     staging: Option<Task<Result<Result<Commit, Flaw>, Error>>>,
@@ -32,6 +34,7 @@ impl Precommit {
         let tenure = || Tenure::of(config, record).with_patience(&patience);
         Precommit {
             keeper: Task::start(io, |io| tenure().keep(io)),
+            freeing: lost_parts::start_freeing(io, record),
             staging: None,
             folder: Task::start(io, |io| commit::check_still_free(io, tenure())),
             input: None,
@@ -66,6 +69,7 @@ impl Precommit {
         if let Some(refusal) = self.keeper.poll() {
             return ControlFlow::Break(Some(JobEvent::failure(refusal.to_string())));
         }
+        self.freeing.take_if(|freeing| freeing.poll().is_some());
         let parts = attempt.finished_parts();
         // Writing can take long, and the input may change meanwhile.
         if parts.is_some() {

@@ -1,11 +1,12 @@
 //! A loss while the output is written needs only the final checkpoint, and no edges.
 
 use lockstep_protocol::{JobState, JobStatus};
+use lockstep_store::outputs::published_name;
 
 use crate::support::Storage::Bucket;
 use crate::support::graphs::{Graph, grid, long_road, scramble};
 use crate::support::network_rig::{Job, NetworkRig, WCC};
-use crate::support::side_by_side;
+use crate::support::{eventually, side_by_side};
 
 const CHECKSUM: (&str, &str) = ("checksum --iterations 5", "");
 
@@ -83,4 +84,33 @@ fn a_second_worker_may_be_lost_while_the_vertex_lists_are_read_or_the_output_is_
         rig.lose_with_disks(&["w2"]);
         finish_without_loading(&rig, job, &before);
     });
+}
+
+#[test]
+fn the_parts_of_a_lost_attempt_are_freed_while_the_next_one_writes() {
+    let mut rig = NetworkRig::start(Bucket, 4);
+    let (claims, output) = (rig.place.store(".out.lockstep"), rig.place.store("out"));
+    let await_first_attempts_parts = |wanted: fn(usize) -> bool| {
+        eventually(|| {
+            let mut staged = claims.list("").unwrap();
+            staged.retain(|it| it.path.contains("/1-") && published_name(&it.path).starts_with("part-"));
+            wanted(staged.len()).then_some(()).ok_or(format!("{staged:?}"))
+        })
+    };
+    rig.hold_writes("w3", "/staging-");
+    let mut job = rig.submit("job", CHECKSUM, [2, 4], "");
+    rig.network().set_gate_open(true);
+    await_first_attempts_parts(|parts| parts >= 3);
+    let uploads = output.list_uploads("").unwrap();
+    assert!(uploads.len() >= 2);
+
+    let hold = |line: &str| line.starts_with('P') && line.contains("/staging-") && !line.contains("/1-");
+    rig.store_proxy("w0").hold_requests(hold);
+    rig.lose_with_disks(&["w3"]);
+    await_first_attempts_parts(|parts| parts == 0);
+    let left = output.list_uploads("").unwrap().into_iter().filter(|it| uploads.contains(it));
+    // The lost worker may have begun an upload that it could not record.
+    assert!(left.count() + 2 <= uploads.len());
+    rig.store_proxy("w0").heal();
+    job.finish_with_the_same_rows();
 }
