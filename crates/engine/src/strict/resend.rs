@@ -5,13 +5,15 @@
 //! for it among a few [`Rule`]s. It accepts one only if that gives every message of a shard bit for bit, so a program
 //! declares nothing, and one that fits no rule merely has its inbox saved.
 
+use std::any::TypeId;
+use std::borrow::Cow;
 use std::ops::Range;
 
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_program::Datum;
 use multiversion::multiversion;
 
-use crate::bits::Set;
+use crate::bits::{Set, ones};
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
 use crate::dense::outgoing::OutgoingValues;
 use crate::plan::shard::{SendIndex, Shard};
@@ -65,7 +67,13 @@ impl Rule {
         };
         let mut rules = (0..SEARCHED_VALUE_BYTES)
             .flat_map(|offset| [false, true].map(|divides| Rule { offset, divides }));
-        rules.find(|&rule| broadcast.senders.spans().all(|span| holds_in(rule, span)))
+        let floats = as_floats(values).zip(as_floats(&broadcast.messages));
+        rules.find(|&rule| match (rule, floats) {
+            (Rule { offset: 0, divides: true }, Some((values, sent))) => {
+                are_shares(shard, send_indices, &broadcast.senders, values, sent)
+            }
+            _ => broadcast.senders.spans().all(|span| holds_in(rule, span)),
+        })
     }
 
     /// Makes `broadcast` what the `senders` had left there. Returns `None` if the rule does not fit the `values`.
@@ -134,16 +142,52 @@ impl Batch {
         {
             let field = &values[(vertex - first) * value_bytes + rule.offset..][..size_of::<M>()];
             if rule.divides {
-                let share = f64::from_le_bytes(field.try_into().ok()?)
-                    / shard.out_degree(send_indices[vertex]).cast_signed() as f64;
-                // Only the bits of a NaN could differ on the processor that restores it.
-                predicted.copy_from_slice(&(!share.is_nan()).then_some(share)?.to_le_bytes());
+                let value = f64::from_le_bytes(field.try_into().ok()?);
+                predicted.copy_from_slice(&share_of(value, shard, send_indices[vertex])?.to_le_bytes());
             } else {
                 predicted.copy_from_slice(field);
             }
         }
         Some(())
     }
+}
+
+/// Returns `None` for a NaN, since only the bits of that could differ on the processor that restores it.
+#[inline(always)]
+fn share_of(value: f64, shard: &Shard, send_index: SendIndex) -> Option<f64> {
+    Some(value / shard.out_degree(send_index).cast_signed() as f64).filter(|share| !share.is_nan())
+}
+
+fn as_floats<D: Datum>(data: &[D]) -> Option<&[f64]> {
+    match (TypeId::of::<D>() == TypeId::of::<f64>()).then(|| D::encoded(data))? {
+        Cow::Borrowed(bytes) => bytemuck::try_cast_slice(bytes).ok(),
+        Cow::Owned(_) => None,
+    }
+}
+
+/// Checks the rule of a plain random walk in one pass, which takes half the time of a [`Batch`].
+#[multiversion(targets("x86_64+avx2+bmi1"))]
+fn are_shares(
+    shard: &Shard,
+    send_indices: &[SendIndex],
+    senders: &Set,
+    values: &[f64],
+    sent: &[f64],
+) -> bool {
+    for span in senders.spans() {
+        let vertices = span.start..span.end.min(send_indices.len());
+        prefetch_all(&send_indices[vertices.clone()], STREAM_AHEAD_BYTES);
+        prefetch_all(&values[vertices], STREAM_AHEAD_BYTES);
+        for bit in ones(senders.word(span.start / 64) & with_edges(send_indices, span.start / 64)) {
+            let (value, send_index) = (values[span.start + bit], send_indices[span.start + bit]);
+            let message = &sent[send_index.place as usize];
+            prefetch_past(message, 4 * LINE_BYTES);
+            if share_of(value, shard, send_index).map(f64::to_bits) != Some(message.to_bits()) {
+                return false;
+            }
+        }
+    }
+    true
 }
 
 /// Returns whether all of the shard's vertices that have edges are among the `senders`.

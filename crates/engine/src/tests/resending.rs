@@ -1,6 +1,6 @@
 //! What snapshots leave out, and that a job which resumes from them cannot tell.
 
-use lockstep_program::{Messages, Parameters, Program, Sum, Vertex, Weights};
+use lockstep_program::{Max, Messages, Parameters, Program, Sum, Vertex, Weights};
 use lockstep_programs::{Checksum, PageRank, ShortestPaths};
 use lockstep_protocol::Exchange::{Direct, Relayed};
 use lockstep_protocol::FailureReason;
@@ -136,4 +136,48 @@ fn a_snapshot_that_regenerates_another_number_of_messages_is_a_damaged_checkpoin
         run(Cluster { stop_at: Some(3), ..THREE }).unwrap().snapshots.remove(0).header;
     let error = run(Cluster { resume_from: &stopped.snapshots, ..THREE }).err();
     assert!(matches!(error, Some(Error::FailureReason(FailureReason::CheckpointDamaged(_)))), "{error:?}");
+}
+
+/// A random walk in which some vertices rest. In superstep 3, the vertex `odd` sends a share that is off in its last bit.
+struct AlmostAWalk {
+    odd: u64,
+}
+
+impl Program for AlmostAWalk {
+    type Value = f64;
+    type Message = f64;
+    type Combiner = Max<f64>;
+    type Aggregator = ();
+
+    fn new(_: &mut Parameters) -> Result<Self, String> {
+        Ok(AlmostAWalk { odd: 0 })
+    }
+
+    fn compute(&self, vertex: &mut Vertex<Self>, messages: Messages<Self>) {
+        let noise = scramble(vertex.value.to_bits() ^ vertex.id() ^ messages.combined().to_bits());
+        *vertex.value = (noise >> 20) as f64;
+        if vertex.superstep() == 6 {
+            return vertex.vote_to_halt();
+        }
+        let (share, is_odd) = (*vertex.value / vertex.out_degree() as f64, vertex.id() == self.odd);
+        if vertex.out_degree() > 0 && (is_odd || !noise.is_multiple_of(5)) {
+            vertex.send_to_neighbours(if is_odd && vertex.superstep() == 3 {
+                share.next_up()
+            } else {
+                share
+            });
+        }
+    }
+}
+
+#[test]
+fn a_walk_keeps_its_inboxes_only_if_a_share_is_off() {
+    // Vertex 7 is a hub.
+    for (odd, stop_at) in [(7, 3), (7, 4), (2000, 4), (2000, 5)] {
+        let (edges, new) = (graph(), || AlmostAWalk { odd });
+        let stopped = Cluster { stop_at: Some(stop_at), ..THREE }.run(new(), &edges).unwrap();
+        assert_eq!(stopped.totals.messages_received == stopped.totals.messages_sent, stop_at == 4);
+        let resumed = Cluster { members: 5, resume_from: &stopped.snapshots, ..THREE }.run(new(), &edges);
+        assert!(resumed.unwrap().values == serial::run(new(), &edges).0);
+    }
 }
