@@ -80,6 +80,7 @@ impl Transfer {
             tracing::debug!("cannot put a fragment of segment {} at {address}: {error}", order.segment);
             Some(address.clone())
         });
+        parity.into_values().for_each(|file| self.files.retire(file));
         match Vec::from_iter(failures.into_iter().flatten()) {
             addresses if addresses.is_empty() => Ok(segment_bytes),
             _ if self.files.get(order.segment.into()).is_none() => {

@@ -102,6 +102,11 @@ fn list(folder: &Path, is_wanted: impl Fn(&PathBuf) -> bool) -> io::Result<Vec<P
     paths.filter(|path: &io::Result<_>| path.as_ref().map_or(true, &is_wanted)).collect()
 }
 
+/// Opens a file that will be changed in place.
+pub fn open_again(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)
+}
+
 impl Directory {
     /// Fails with `WouldBlock` if a live worker has the directory. Returns `None` for what another user could have written to.
     pub fn lock(path: PathBuf) -> io::Result<Option<Directory>> {
@@ -127,19 +132,32 @@ impl Directory {
 
     /// Creates a file whose name begins with `stem`. No path is used twice, so a late deletion cannot hit a newer file.
     pub fn create_file(&self, stem: &str) -> io::Result<(PathBuf, File)> {
-        let path = self.path.join(format!("{stem}.{:016x}.{EXTENSION}", fastrand::u64(..)));
         let spare = self.spares.lock().pop();
-        let is_reused = spare.is_some_and(|spare| fs::rename(spare, &path).is_ok());
-        let file = File::options().read(true).write(true).create_new(!is_reused).mode(0o600).open(&path)?;
+        if let Some(reused) = spare.and_then(|spare| self.reuse(&spare, stem).ok()) {
+            return Ok(reused);
+        }
+        let path = self.new_path(stem);
+        let file = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
         self.has_new_names.store(true, SeqCst);
         Ok((path, file))
+    }
+
+    /// Does the same with a file that exists, which keeps its bytes.
+    pub fn reuse(&self, old_path: &Path, stem: &str) -> io::Result<(PathBuf, File)> {
+        let (path, file) = (self.new_path(stem), open_again(old_path)?);
+        fs::rename(old_path, &path)?;
+        self.has_new_names.store(true, SeqCst);
+        Ok((path, file))
+    }
+
+    fn new_path(&self, stem: &str) -> PathBuf {
+        self.path.join(format!("{stem}.{:016x}.{EXTENSION}", fastrand::u64(..)))
     }
 
     /// Empties a file in place of deleting it. An ext4 without a journal passes over every inode that was deleted in the last
     /// minutes whenever it creates a file, so that the cost of many short-lived files grows with the square of their number.
     pub fn recycle(&self, path: &Path) -> io::Result<()> {
-        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
-        File::options().write(true).custom_flags(flags.bits() as i32).open(path)?.set_len(0)?;
+        open_again(path)?.set_len(0)?;
         self.spares.lock().push(path.to_owned());
         Ok(())
     }

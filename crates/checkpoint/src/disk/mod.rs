@@ -9,6 +9,7 @@
 mod directory;
 mod doubts;
 mod pages;
+mod reuse;
 mod scan;
 mod space;
 mod writer;
@@ -48,6 +49,8 @@ pub(crate) struct Files {
     space: Arc<Space>,
     index: Mutex<Index>,
     buffers: Buffers,
+    /// See [`reuse`]. Each has the name that it had.
+    retired: Mutex<Vec<(FileName, Blob)>>,
     /// One thread syncs and deletes files, so that a hung disk holds up nobody who asks for that.
     tasks: Sender<Task>,
     /// The fragments that await their sync, each with the time at which that is late.
@@ -87,6 +90,7 @@ impl Files {
             space: space.clone(),
             index: Mutex::default(),
             buffers: Buffers::default(),
+            retired: Mutex::default(),
             tasks,
             syncing: Mutex::default(),
             notes,
@@ -112,8 +116,10 @@ impl Files {
     /// Starts a file, which nobody sees until it is given to [`Files::keep`].
     pub fn create(self: &Arc<Self>, name: FileName, reading: Reading) -> io::Result<FileWriter> {
         let fragment = name.fragment.map_or(String::new(), |it| format!("-fragment{}", it.index));
+        let stem = format!("{}{fragment}", name.segment);
         let is_one_of_many = name.fragment.is_some_and(|it| is_wide(it.code));
-        let blob = BlobWriter::create(&self.space, &format!("{}{fragment}", name.segment), is_one_of_many);
+        let reused = if reading == Reading::Soon { self.reuse(name, &stem) } else { None };
+        let blob = reused.map_or_else(|| BlobWriter::create(&self.space, &stem, is_one_of_many), Ok);
         let blob = blob.inspect_err(|error| self.refuse(error))?;
         Ok(FileWriter::new(self.clone(), name, reading, blob))
     }
@@ -123,7 +129,7 @@ impl Files {
     }
 
     /// Makes a file readable, unless there is one of its name already. It has yet to be told of.
-    fn insert(&self, file: KeptFile) -> Option<Arc<KeptFile>> {
+    fn insert(self: &Arc<Self>, file: KeptFile) -> Option<Arc<KeptFile>> {
         let (file, mut index) = (Arc::new(file), self.index.lock());
         if index.get(&file.trailer.name).is_some_and(|kept| !kept.is_doubted.load(Relaxed)) {
             return None;
@@ -202,7 +208,7 @@ impl Files {
         (self.tell)(Event::Lost(name));
     }
 
-    pub fn delete(&self, name: FileName) {
+    pub fn delete(self: &Arc<Self>, name: FileName) {
         let file = self.index.lock().remove(&name);
         self.let_go(file);
         if self.is_empty() {
@@ -215,14 +221,21 @@ impl Files {
     }
 
     /// A file in memory is freed at once, since the disk's thread may be stuck.
-    fn let_go(&self, file: Option<Arc<KeptFile>>) {
-        if let Some(file) = file.filter(|file| file.blob.is_on_disk()) {
-            self.tasks.send(Box::new(move || drop(file))).ok();
-        }
+    fn let_go(self: &Arc<Self>, file: Option<Arc<KeptFile>>) {
+        let Some(file) = file.map(|file| Some(file).filter(|file| file.blob.is_on_disk())) else { return };
+        let files = self.clone();
+        let delete = move || {
+            file.into_iter().filter(|it| it.trailer.name.fragment.is_none()).for_each(|it| files.retire(it));
+            files.tidy_up();
+        };
+        self.tasks.send(Box::new(delete)).ok();
     }
 
     /// Has the leader asked to free the disk of checkpoints, whichever job they belong to. Returns whether that may yet happen.
     pub fn ask_for_room(&self) -> bool {
+        if self.delete_retired() {
+            return true;
+        }
         let index = self.index.lock();
         let on_disk =
             index.iter().filter(|(_, file)| file.blob.is_on_disk()).map(|(name, _)| name.segment.checkpoint);

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub const PAGE_BYTES: usize = 32 << 10;
 const CHECKSUM_BYTES: usize = 8;
 const STORED_PAGE_BYTES: u64 = (PAGE_BYTES + CHECKSUM_BYTES) as u64;
-const TRAILER_BYTES: usize = 128;
+pub const TRAILER_BYTES: usize = 128;
 
 /// A file of another format fails the checksum of its trailer.
 const FORMAT: u64 = u64::from_le_bytes(*b"LKSTKPT1");

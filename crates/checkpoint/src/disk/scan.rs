@@ -75,7 +75,7 @@ fn read_all(files: &Weak<Files>, mut unread: Vec<Unread>, others: &mut Vec<Unrea
 }
 
 /// Returns what lies within. A file that a crash has cut short is deleted.
-fn read(files: &Files, unread: &Unread, others: &mut Vec<Unread>) -> io::Result<Vec<Unread>> {
+fn read(files: &Arc<Files>, unread: &Unread, others: &mut Vec<Unread>) -> io::Result<Vec<Unread>> {
     let (space, location) = (&files.space, &files.space.location);
     let lock = |path: &PathBuf| Ok(Directory::lock(path.clone())?.map(|it| Unread::Directory(Arc::new(it))));
     match unread {

@@ -16,7 +16,7 @@ use lockstep_protocol::{Reached, ScratchDisk};
 use parking_lot::Mutex;
 use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, fstatvfs, memfd_create, statvfs};
 
-use super::directory::{Directory, Location};
+use super::directory::{Directory, Location, open_again};
 
 /// A call to the disk is overdue after this time, plus what its bytes take at [`SLOWEST_BYTES_PER_SECOND`].
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -107,9 +107,13 @@ impl Space {
         })
     }
 
-    fn create_on_disk(&self, stem: &str) -> io::Result<(Place, Arc<File>)> {
+    pub fn is_answering(&self) -> bool {
         let now = Instant::now();
-        if self.calls.lock().values().any(|&deadline| deadline < now) {
+        self.calls.lock().values().all(|&deadline| deadline >= now)
+    }
+
+    fn create_on_disk(&self, stem: &str) -> io::Result<(Place, Arc<File>)> {
+        if !self.is_answering() {
             return Err(io::Error::new(ErrorKind::TimedOut, "it does not answer"));
         }
         self.call(0, || {
@@ -146,6 +150,15 @@ impl Blob {
     pub fn sync(&self) -> io::Result<()> {
         let Place::Disk(directory, path) = &self.place else { return Ok(()) };
         self.space.call(self.bytes, || directory.sync(path))
+    }
+
+    /// Cuts the last so many bytes off a blob that outlives its process.
+    pub fn shorten(&mut self, bytes: u64) -> io::Result<()> {
+        let Place::Disk(_, path) = &self.place else { return Err(ErrorKind::Unsupported.into()) };
+        self.space.call(0, || open_again(path)?.set_len(self.bytes - bytes))?;
+        self.bytes -= bytes;
+        self.used().fetch_sub(bytes, Relaxed);
+        Ok(())
     }
 
     /// Counts more bytes against the disk's quota or the memory's limit. They stay counted even if they do not fit.
@@ -193,6 +206,8 @@ pub struct BlobWriter {
     file: Arc<File>,
     /// Why the blob is not on disk.
     disk_failure: Option<io::Error>,
+    /// How long the file was before, if it is written over.
+    former_bytes: u64,
 }
 
 impl BlobWriter {
@@ -202,16 +217,27 @@ impl BlobWriter {
                 blob: Blob { space: space.clone(), bytes: 0, place, is_recycled },
                 file,
                 disk_failure: None,
+                former_bytes: 0,
             }),
             Err(error) => BlobWriter::in_memory(space, error),
         }
+    }
+
+    /// Writes over a blob that outlives its process.
+    pub fn over(mut blob: Blob, stem: &str) -> io::Result<BlobWriter> {
+        let Place::Disk(directory, path) = &mut blob.place else { return Err(ErrorKind::Unsupported.into()) };
+        let file;
+        (*path, file) = blob.space.call(0, || directory.reuse(path, stem))?;
+        let former_bytes = std::mem::take(&mut blob.bytes);
+        blob.used().fetch_sub(former_bytes, Relaxed);
+        Ok(BlobWriter { blob, file: Arc::new(file), disk_failure: None, former_bytes })
     }
 
     fn in_memory(space: &Arc<Space>, disk_failure: io::Error) -> io::Result<BlobWriter> {
         let file = Arc::new(File::from(memfd_create("lockstep-checkpoint", MemfdFlags::CLOEXEC)?));
         let blob =
             Blob { space: space.clone(), bytes: 0, place: Place::Memory(file.clone()), is_recycled: false };
-        Ok(BlobWriter { blob, file, disk_failure: Some(disk_failure) })
+        Ok(BlobWriter { blob, file, disk_failure: Some(disk_failure), former_bytes: 0 })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -251,8 +277,11 @@ impl BlobWriter {
         ))
     }
 
-    pub fn finish(self) -> Blob {
-        self.blob
+    pub fn finish(self) -> io::Result<Blob> {
+        if self.blob.bytes < self.former_bytes {
+            self.blob.space.call(0, || self.file.set_len(self.blob.bytes))?;
+        }
+        Ok(self.blob)
     }
 }
 

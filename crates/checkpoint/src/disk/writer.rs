@@ -146,7 +146,7 @@ impl FileWriter {
         let trailer = Trailer { name, content_bytes, segment_bytes: segment_bytes.unwrap_or(content_bytes) };
         self.buffer.bytes.extend(trailer.encode());
         self.pass_on(self.buffer.waiting_bytes())?;
-        Ok(KeptFile::new(trailer, self.blob.finish()))
+        Ok(KeptFile::new(trailer, self.blob.finish()?))
     }
 
     /// The page's content is the last so many bytes of the buffer.

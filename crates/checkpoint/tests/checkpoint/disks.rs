@@ -267,3 +267,51 @@ fn a_worker_finds_its_files_by_a_former_url_of_its_store() {
     let moved = |scratch| Location::new(scratch, "moved", Some("w")).with_alias("store");
     assert_eq!(Worker::start_with(|scratch| copy_disk(&worker, scratch), moved).found.len(), 1);
 }
+
+#[test]
+fn a_large_segment_is_written_over_a_released_one_which_no_successor_takes_for_a_file() {
+    let worker = Worker::start();
+    let inodes = || Vec::from_iter(worker.paths().iter().map(|path| path.metadata().unwrap().ino()));
+    // Files are released in order, so the deletion of a small one shows that the other has been dealt with.
+    let release = |rank| {
+        worker.put(segment(99), &[]);
+        [rank, 99].into_iter().for_each(|rank| worker.perform(Action::Delete(segment(rank).into())));
+        wait_until(|| worker.paths().len() == 2);
+    };
+    let lasting = Event::Kept(segment(0).into(), worker.put(segment(0), &pieces(1000)));
+    worker.put(segment(1), &pieces(9_000_000));
+    for (rank, bytes) in [(2, 9_500_000), (3, 8_600_000), (4, 8_599_990), (5, 10)] {
+        release(rank - 1);
+        let (before, content) = (inodes(), pieces(bytes));
+        let successor = Worker::start_with(|scratch| copy_disk(&worker, scratch), named("w"));
+        assert_eq!(
+            (before.len(), &successor.found[..], successor.paths().len()),
+            (2, &[lasting.clone()][..], 1)
+        );
+
+        let kept = Event::Kept(segment(rank).into(), worker.put(segment(rank), &content));
+        assert!(inodes().iter().all(|it| before.contains(it)) && inodes().len() == 2);
+        let successor = Worker::start_with(|scratch| copy_disk(&worker, scratch), named("w"));
+        assert!(
+            successor.found.contains(&kept)
+                && read(segment(rank), &successor.as_source()).unwrap() == content
+        );
+    }
+}
+
+#[test]
+fn a_released_segment_does_not_stay_if_room_is_short_or_is_asked_for_or_no_other_file_does() {
+    let start = |disk_bytes| {
+        let worker = Worker::start();
+        worker.service.allow(DiskRoom { disk_bytes, memory_bytes: 0 });
+        worker.put(segment(0), &pieces(1000));
+        worker.put(segment(1), &pieces(9_000_000));
+        worker.perform(Action::Delete(segment(1).into()));
+        worker
+    };
+    let [short, asked, emptied] = [20_000_000, u64::MAX, u64::MAX].map(start);
+    wait_until(|| short.paths().len() == 1);
+    wait_until(|| client(Tls::Auto).ask_for_room(&asked.address).unwrap() && asked.paths().len() == 1);
+    emptied.perform(Action::Delete(segment(0).into()));
+    wait_until(|| entries(&emptied.scratch()).is_empty() && emptied.service.disk_bytes() == 0);
+}

@@ -102,6 +102,15 @@ fn the_files_of_released_fragments_are_emptied_and_used_again_and_go_with_the_la
 }
 
 #[test]
+fn parity_that_is_written_over_an_earlier_checkpoints_reads_back() {
+    let group = Group::new(WIDE);
+    for (superstep, bytes) in (1..).zip([9_000_000, 10_000_000, 8_500_000]) {
+        group.protect(superstep, bytes);
+        assert_eq!(group.writer.paths().len() as u64, superstep + u64::from(WIDE.parity));
+    }
+}
+
+#[test]
 fn fragments_of_any_size_read_back() {
     let (group, mut random) = (Group::new(ErasureCode { data: 1, parity: 1 }), fastrand::Rng::with_seed(88));
     // Each is about as large as its segment, and a batch is eight pages.
