@@ -71,7 +71,7 @@ impl Transfer {
             let stream = link.end_put()?;
             // A narrow code needs few handshakes, and the many workers of one host must not hold more of its connections.
             if is_wide(order.code) {
-                self.connections.keep(address, stream);
+                self.connections.keep(address, stream, self.files.spare_memory_bytes());
             }
             io::Result::Ok(())
         };

@@ -259,6 +259,11 @@ impl Files {
         self.space.memory_bytes.load(Relaxed)
     }
 
+    /// Returns how much more memory the worker's limit leaves it.
+    pub fn spare_memory_bytes(&self) -> u64 {
+        self.space.memory_limit_bytes.load(Relaxed).saturating_sub(self.memory_bytes())
+    }
+
     pub fn disk_bytes(&self) -> u64 {
         self.space.disk_bytes.load(Relaxed)
     }

@@ -112,6 +112,15 @@ impl Space {
         self.calls.lock().values().all(|&deadline| deadline >= now)
     }
 
+    /// If several threads make one at once, all get the first.
+    fn create_directory(&self) -> io::Result<Arc<Directory>> {
+        let own = Arc::new(self.location.create()?);
+        let mut current = self.directory.lock();
+        let first = current.upgrade().unwrap_or_else(|| own.clone());
+        *current = Arc::downgrade(&first);
+        Ok(first)
+    }
+
     fn create_on_disk(&self, stem: &str) -> io::Result<(Place, Arc<File>)> {
         if !self.is_answering() {
             return Err(io::Error::new(ErrorKind::TimedOut, "it does not answer"));
@@ -123,7 +132,7 @@ impl Space {
             }
             // After a failure the next file gets a new directory, in case this one has been removed.
             let current = self.directory.lock().upgrade();
-            let directory = current.map_or_else(|| self.location.create().map(Arc::new), Ok)?;
+            let directory = current.map_or_else(|| self.create_directory(), Ok)?;
             let created = directory.create_file(stem);
             *self.directory.lock() = if created.is_ok() { Arc::downgrade(&directory) } else { Weak::new() };
             created.map(|(path, file)| (Place::Disk(directory, path), Arc::new(file)))

@@ -1,7 +1,7 @@
 //! The connections that a worker keeps from one checkpoint to the next. See journal/fragment-connections.md.
 //!
-//! A handshake costs more than the small fragment of a wide code. An idle connection takes no thread at either end, and only a few
-//! kilobytes. There is one for each machine of a group at most, however large the cluster is.
+//! A handshake costs more than the small fragment of a wide code. An idle connection takes no thread at either end.
+//! There is one for each machine of a group at most, however large the cluster is.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -14,6 +14,9 @@ use parking_lot::Mutex;
 use super::SILENCE_TIMEOUT;
 use super::client::{FileClient, Link};
 use crate::placement::MOST_MACHINES_IN_A_GROUP;
+
+/// An idle connection adds about this much to its two workers together. Each worker is called by about as many as it calls.
+const CONNECTION_BYTES: u64 = 160 << 10;
 
 /// It has each idle stream by its worker's address, with the time at which it is given up.
 #[derive(Default)]
@@ -36,9 +39,9 @@ impl LastingConnections {
         }
     }
 
-    pub fn keep(&self, address: &str, stream: Stream) {
+    pub fn keep(&self, address: &str, stream: Stream, spare_memory_bytes: u64) {
         let mut idle = self.0.lock();
-        if idle.len() < MOST_MACHINES_IN_A_GROUP {
+        if idle.len() < MOST_MACHINES_IN_A_GROUP.min((spare_memory_bytes / CONNECTION_BYTES) as usize) {
             idle.insert(address.to_owned(), (stream, Instant::now() + SILENCE_TIMEOUT * 3 / 4));
         }
     }

@@ -3,7 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
-use lockstep_checkpoint::keeper::{Action, Event, TransferId};
+use lockstep_checkpoint::keeper::{Action, DiskRoom, Event, TransferId};
 use lockstep_protocol::{ErasureCode, FileName, Fragment, Protect, Rank, Sources, Tls};
 use lockstep_testkit::Proxy;
 
@@ -24,6 +24,7 @@ struct Group {
 impl Group {
     fn new(code: ErasureCode) -> Group {
         let (writer, keeper) = (Worker::start(), Worker::start());
+        writer.service.allow(DiskRoom { disk_bytes: u64::MAX, memory_bytes: 1 << 30 });
         let proxies = (0..code.fragments()).map(|_| Proxy::to(keeper.address.parse().unwrap())).collect();
         Group { code, writer, keeper, proxies }
     }
@@ -78,10 +79,13 @@ fn connections_last_until_they_are_cut_or_old_or_their_worker_keeps_nothing() {
 }
 
 #[test]
-fn a_narrow_code_keeps_no_connection() {
-    let group = Group::new(NARROW);
-    (1..=2).for_each(|superstep| group.protect(superstep, 100_000));
-    assert_eq!(group.connections(), 32);
+fn no_connection_lasts_for_a_narrow_code_or_without_memory_to_spare() {
+    for (code, memory_bytes) in [(NARROW, 1 << 30), (WIDE, 0)] {
+        let group = Group::new(code);
+        group.writer.service.allow(DiskRoom { disk_bytes: u64::MAX, memory_bytes });
+        (1..=2).for_each(|superstep| group.protect(superstep, 100_000));
+        assert_eq!(group.connections(), 2 * code.fragments() as u64);
+    }
 }
 
 #[test]
@@ -90,6 +94,7 @@ fn the_files_of_released_fragments_are_emptied_and_used_again_and_go_with_the_la
     let files = || group.keeper.paths().into_iter().map(|path| path.metadata().unwrap());
     let inodes = || std::collections::BTreeSet::from_iter(files().map(|it| it.ino()));
     (1..=2).for_each(|superstep| group.protect(superstep, 5_000_000));
+    assert_eq!(entries(&group.keeper.scratch()).len(), 1);
     let before = inodes();
     group.release(1);
     wait_until(|| files().filter(|it| it.len() == 0).count() == 20);
