@@ -150,6 +150,21 @@ impl Set {
         self.words[word] |= bits;
     }
 
+    /// Makes room for members in so many more `words`.
+    pub fn reserve(&mut self, words: usize) {
+        self.occupied.reserve(words.min(self.words.len() - self.occupied.len()));
+    }
+
+    /// As [`Self::insert_word`], once there is [room](Self::reserve). It calls nothing that returns.
+    #[inline(always)]
+    pub fn insert_reserved(&mut self, word: usize, bits: u64) {
+        if self.words[word] == 0 && bits != 0 {
+            assert!(self.occupied.len() < self.occupied.capacity());
+            self.occupied.push(word as u32);
+        }
+        self.words[word] |= bits;
+    }
+
     pub fn insert_range(&mut self, Range { mut start, end }: Range<usize>) {
         while start < end {
             let count = (end - start).min(64 - start % 64);

@@ -25,7 +25,7 @@ impl InitialValues {
         seeds.chain(self.targets.iter().map(|it| size_of_val(&it[..]))).sum::<usize>() as u64
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get(&self, shard: usize, vertex: usize) -> Given {
         let weight = |seeds: &Vec<(u32, f64)>| {
             seeds.binary_search_by_key(&(vertex as u32), |seed| seed.0).ok().map(|at| seeds[at].1)

@@ -306,6 +306,7 @@ impl Plan {
         rows.min(self.vertices * rayon::current_num_threads() as u64)
     }
 
+    #[inline]
     pub(crate) fn shard_index(&self, partition: PartitionId) -> Option<usize> {
         self.shards.binary_search_by_key(&partition, |shard| shard.id).ok()
     }

@@ -307,6 +307,8 @@ impl<P: Program> Host<P> for Outbox<'_, P> {
         self.plan.properties.get().is_some()
     }
 
+    /// A call from the per-vertex loop, however rare, would keep that loop's floats out of the registers.
+    #[inline(always)]
     fn given(&self, vertex: usize) -> Given {
         self.settings.initial.get(self.plan.shard_index(self.shard.id).expect("the plan has it"), vertex)
     }

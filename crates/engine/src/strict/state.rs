@@ -220,6 +220,9 @@ fn call_each<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
     let edges = &EdgeReader::new(&shard.partition.own, &active_in);
     let in_edges = &outbox.in_edges.as_ref().map(InEdgeOutbox::reader);
     let (mut total, mut calls, mut to_neighbours) = (P::Aggregator::identity(), 0, 0);
+    // A call that might grow a set within the loop would keep the aggregate out of the registers.
+    awake.reserve(active.len());
+    senders.reserve(active.len());
     for &(word, was_awake, has_message) in active {
         let (mut aggregate, mut halted, mut silent) = (P::Aggregator::identity(), 0, 0);
         if (has_message | was_awake).count_ones() >= DENSE_WORD_VERTICES {
@@ -261,8 +264,8 @@ fn call_each<P: Program, R: FnMut(&P, Call<P>, bool) -> Outcome<P::Message>>(
                 silent |= 1 << bit;
             }
         }
-        awake.insert_word(word, (has_message | was_awake) & !halted);
-        senders.insert_word(word, (has_message | was_awake) & !silent);
+        awake.insert_reserved(word, (has_message | was_awake) & !halted);
+        senders.insert_reserved(word, (has_message | was_awake) & !silent);
         calls += u64::from((has_message | was_awake).count_ones());
         P::Aggregator::fold(&mut total, aggregate);
     }
