@@ -9,8 +9,8 @@ use lockstep_program::{Combiner, Program};
 use lockstep_protocol::PartitionId;
 
 use super::lane::Stretch;
-use super::totals::{Pass, Source};
-use crate::cache::prefetch_all;
+use super::totals::{Pass, Source, Store};
+use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
 use crate::{Page, PageBuffer, PageKind, Pager, Result};
 
 /// Rows are totalled so many at a time, and then folded into their mirrors. Two short loops overlap more of their
@@ -129,6 +129,10 @@ impl<'a> RowMap<'a> {
         Ok(RowMap { spans: words::take(input), mirrors: words::take(input) })
     }
 
+    pub fn spans(self) -> &'a [Span] {
+        self.spans
+    }
+
     /// Returns each span with its rows' mirrors, which are counted from its first.
     #[inline]
     pub fn iter(self) -> impl Iterator<Item = (&'a Span, &'a [u16])> {
@@ -178,9 +182,8 @@ impl<'a> RowMap<'a> {
             for (rows, mirrors) in source.rows(span.rows()).chunks(CHUNK_ROWS).zip(mirrors.chunks(CHUNK_ROWS))
             {
                 prefetch_all(mirrors, 0);
-                K::totals(program, source, rows, &mut scratch[..mirrors.len()]);
-                let rows = &mut scratch[..];
-                scatter::<_, K::Combiner>(move |row| move_out(&mut rows[row]), mirrors, totals);
+                K::totals(program, source, rows, (&mut scratch[..mirrors.len()], Store::InCache));
+                scatter::<_, K::Combiner>(&mut scratch[..mirrors.len()], mirrors, totals);
             }
         }
     }
@@ -192,23 +195,39 @@ fn move_out<T: Clone + Default>(item: &mut T) -> T {
     if std::mem::needs_drop::<T>() { std::mem::take(item) } else { item.clone() }
 }
 
-/// Folds the total of each `row`, which is asked for by its index, into that of its mirror.
-///
-/// Eight mirrors are loaded before the first total is stored, because a processor may hold a load back behind earlier stores.
+/// Folds the total of each of the `rows` into that of its mirror.
 #[inline(never)]
-pub fn scatter<T, C: Combiner<T>>(mut row: impl FnMut(usize) -> T, mirrors: &[u16], totals: &mut [T]) {
-    let (groups, rest) = mirrors.as_chunks::<8>();
-    for (group, mirrors) in groups.iter().enumerate() {
-        let mirrors: [u64; 2] = bytemuck::cast(*mirrors);
-        // The check of the highest row's index then covers the others.
-        for nth in (0..8).rev() {
-            C::combine(
-                &mut totals[usize::from((mirrors[nth / 4] >> (nth % 4 * 16)) as u16)],
-                row(group * 8 + nth),
-            );
-        }
+fn scatter<T: Clone + Default, C: Combiner<T>>(rows: &mut [T], mirrors: &[u16], totals: &mut [T]) {
+    let ((groups, rest), (row_groups, last_rows)) = (mirrors.as_chunks(), rows.as_chunks_mut::<8>());
+    for (mirrors, rows) in groups.iter().zip(row_groups) {
+        scatter_eight::<T, C>(|nth| move_out(&mut rows[nth]), mirrors, totals);
     }
-    for (nth, &mirror) in rest.iter().enumerate() {
-        C::combine(&mut totals[usize::from(mirror)], row(groups.len() * 8 + nth));
+    for (&mirror, row) in rest.iter().zip(last_rows) {
+        C::combine(&mut totals[usize::from(mirror)], move_out(row));
+    }
+}
+
+/// Does the same for `bins`, of which the first few have been prefetched. Most runs of bins are very short.
+#[inline(always)]
+pub fn scatter_bins<T: Clone, C: Combiner<T>>(bins: &[T], mirrors: &[u16], totals: &mut [T]) {
+    let ((groups, rest), (bin_groups, last_bins)) = (mirrors.as_chunks(), bins.as_chunks::<8>());
+    for (mirrors, bins) in groups.iter().zip(bin_groups) {
+        prefetch_past(mirrors, STREAM_AHEAD_BYTES);
+        (0..size_of_val(bins))
+            .step_by(LINE_BYTES)
+            .for_each(|line| prefetch_past(bins, STREAM_AHEAD_BYTES + line));
+        scatter_eight::<T, C>(|nth| bins[nth].clone(), mirrors, totals);
+    }
+    for (&mirror, bin) in rest.iter().zip(last_bins) {
+        C::combine(&mut totals[usize::from(mirror)], bin.clone());
+    }
+}
+
+/// Eight mirrors are loaded before the first total is stored, because a processor may hold a load back behind earlier stores.
+#[inline(always)]
+fn scatter_eight<T, C: Combiner<T>>(mut row: impl FnMut(usize) -> T, mirrors: &[u16; 8], totals: &mut [T]) {
+    let mirrors: [u64; 2] = bytemuck::cast(*mirrors);
+    for nth in 0..8 {
+        C::combine(&mut totals[usize::from((mirrors[nth / 4] >> (nth % 4 * 16)) as u16)], row(nth));
     }
 }

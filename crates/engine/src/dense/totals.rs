@@ -11,6 +11,7 @@ use std::ops::Range;
 use lockstep_graph::{BLOCK_SENDERS, BlockView, RowShape, Rows};
 use lockstep_program::{Combiner, Datum, Fold, Program, Weights};
 
+use super::bins::write_past_caches;
 use super::outgoing::OutgoingValues;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_past};
 
@@ -56,6 +57,14 @@ impl<'a, M: Clone> Source<'a, M> {
     }
 }
 
+/// How totals are written.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Store {
+    InCache,
+    /// This has an effect only on rows of one edge.
+    PastCaches,
+}
+
 /// A pass over rows is of one of two kinds, [`All`] or [`Masked`].
 pub trait Pass<P: Program> {
     type Total: Datum;
@@ -65,7 +74,7 @@ pub trait Pass<P: Program> {
     fn includes(broadcast: &OutgoingValues<P::Message>) -> bool;
 
     /// Writes the total of each of the `rows` to `out`.
-    fn totals(program: &P, source: &Source<P::Message>, rows: Rows, out: &mut [Self::Total]);
+    fn totals(program: &P, source: &Source<P::Message>, rows: Rows, out: (&mut [Self::Total], Store));
 }
 
 /// The pass for a superstep in which every sender sent.
@@ -82,7 +91,7 @@ impl<P: Program> Pass<P> for All {
         true
     }
 
-    fn totals(program: &P, source: &Source<P::Message>, rows: Rows, out: &mut [P::Message]) {
+    fn totals(program: &P, source: &Source<P::Message>, rows: Rows, out: (&mut [P::Message], Store)) {
         let Source { ref block, messages, .. } = *source;
         // SAFETY: `total` passes only senders of the block, which are below its count, and there are that many messages.
         let sent_by = move |sender: u16| unsafe { messages.get_unchecked(usize::from(sender)) }.clone();
@@ -105,7 +114,7 @@ impl<P: Program> Pass<P> for Masked {
         !broadcast.mask.is_empty()
     }
 
-    fn totals(program: &P, source: &Source<P::Message>, rows: Rows, out: &mut [Self::Total]) {
+    fn totals(program: &P, source: &Source<P::Message>, rows: Rows, out: (&mut [Self::Total], Store)) {
         let Source { ref block, messages, mask } = *source;
         assert_eq!(mask.len(), messages.len());
         // SAFETY: `total` passes only senders of the block, which are below its count, and both slices are that long.
@@ -144,10 +153,18 @@ pub fn uses_weights<P: Program>(program: &P) -> bool {
 
 /// `term` gives what an edge carries, from its index and its sender. It is only ever given senders of the `block`.
 #[inline(always)]
-fn total<T, C: Combiner<T>>(block: &BlockView, rows: Rows, out: &mut [T], term: impl Fn(usize, u16) -> T) {
+fn total<T, C: Combiner<T>>(
+    block: &BlockView,
+    rows: Rows,
+    (out, store): (&mut [T], Store),
+    term: impl Fn(usize, u16) -> T,
+) {
     assert_eq!(out.len(), rows.range().len());
     match block.shape(rows) {
         RowShape::Long { bounds } => total_long::<T, C>(block.senders(), bounds, out, term),
+        RowShape::Short { edges, length: 1 } if store == Store::PastCaches => {
+            total_single(&block.senders()[edges.clone()], edges.start, out, term)
+        }
         RowShape::Short { edges, length } => {
             let (first, senders) = (edges.start, &block.senders()[edges]);
             macro_rules! by_length {
@@ -180,6 +197,18 @@ fn total_short<T, C: Combiner<T>, const LENGTH: usize>(
         }
         *out = total;
     }
+}
+
+/// Nearly all of a large member's bins are for rows of one edge.
+#[inline(never)]
+fn total_single<T>(senders: &[u16], first_edge: usize, out: &mut [T], term: impl Fn(usize, u16) -> T) {
+    let senders = &senders[..out.len()];
+    write_past_caches(out, |row| {
+        if row % 8 == 0 {
+            prefetch_past(&senders[row], STREAM_AHEAD_BYTES);
+        }
+        term(first_edge + row, senders[row])
+    });
 }
 
 /// Four totals side by side, so that an addition need not wait for the one before it.

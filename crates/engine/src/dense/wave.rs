@@ -12,16 +12,19 @@
 use lockstep_graph::BlockView;
 use lockstep_program::{Combiner, Program};
 
+use super::bins::can_skip_caches;
 use super::rows::{self, RowMap, Span};
 use super::stripe::{Sending, Stripe, Tile};
-use super::totals::Pass;
+use super::totals::{Pass, Store};
 use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
 use crate::{Page, PageBuffer, Pager, ReadAhead, Result, parallel_calls};
 
-/// Bins are written and read in chunks of this many, between which later ones are prefetched.
+/// Bins are written in chunks of this many, between which later ones are prefetched.
 const CHUNK_BINS: usize = 128;
-/// A stripe's bins lie in many short runs, which the processor's own prefetching cannot follow.
-const CHUNKS_AHEAD: usize = 8;
+/// So many bytes of bins are more than one core has of the last-level cache.
+const UNCACHED_BYTES: usize = 8 << 20;
+/// A stripe's bins lie in many short runs, which the processor's own prefetching cannot follow. A block has one in each class.
+const RUNS_AHEAD: usize = 12;
 /// A replay needs only some of a wave's stripes. Filling the bins of all pays if those are over one part in this many.
 const BINNED_SHARE: usize = 4;
 
@@ -62,10 +65,10 @@ pub fn run_all<P: Program, K: Pass<P>>(
             Some(bins) => Sparse::Binned(wave.fill::<P, K>(sending, &ahead, bins)?),
             None => Sparse::Held(wave.hold(&included, &ahead, &mut buffers)?),
         };
-        parallel_calls(stripes, |(totals, buffers): &mut (Vec<K::Total>, _), stripe| {
+        parallel_calls(stripes, |(totals, scratch, buffers): &mut (Vec<K::Total>, _, _), stripe| {
             totals.clear();
             totals.resize(stripe.mirrors, K::Combiner::empty());
-            wave.fold::<P, K>(sending, stripe, &sparse, (&ahead, buffers), totals)?;
+            wave.fold::<P, K>(sending, stripe, &sparse, (&ahead, buffers), (totals, scratch))?;
             send(stripe, totals)
         })?;
     }
@@ -128,6 +131,7 @@ impl Wave {
         ahead: &ReadAhead,
         bins: &'a mut [K::Total],
     ) -> Result<&'a [K::Total]> {
+        let skips_caches = size_of_val(bins) > UNCACHED_BYTES && can_skip_caches::<K::Total>();
         let mut rest = &mut *bins;
         let tiles = self
             .tiles
@@ -137,10 +141,16 @@ impl Wave {
             let block = tile.read(ahead, buffer)?;
             let source = sending.source(tile, block);
             source.load_for(block.classes());
-            for rows in block.classes().flat_map(|class| class.chunks(CHUNK_BINS)) {
-                let out = &mut bins[rows.range()];
-                prefetch_all(out, STREAM_AHEAD_BYTES);
-                K::totals(sending.program, &source, rows, out);
+            for class in block.classes() {
+                if skips_caches && block.edges(class).len() == class.range().len() {
+                    K::totals(sending.program, &source, class, (&mut bins[class.range()], Store::PastCaches));
+                    continue;
+                }
+                for rows in class.chunks(CHUNK_BINS) {
+                    let out = &mut bins[rows.range()];
+                    prefetch_all(out, STREAM_AHEAD_BYTES);
+                    K::totals(sending.program, &source, rows, (out, Store::InCache));
+                }
             }
             Ok(())
         })?;
@@ -167,28 +177,23 @@ impl Wave {
         stripe: &Stripe,
         sparse: &Sparse<K::Total>,
         (ahead, [map_buffer, tile_buffer]): (&ReadAhead, &mut [PageBuffer; 2]),
-        totals: &mut [K::Total],
+        (totals, scratch): (&mut [K::Total], &mut Vec<K::Total>),
     ) -> Result<()> {
         ahead.reach(&stripe.rows);
         let map = RowMap::read(&stripe.rows, map_buffer)?;
         let bins_of = |span: &Span| match (sparse, self.tiles.get(span.source())) {
             (Sparse::Binned(bins), Some(tile)) if sending.includes::<K>(tile) => {
-                &bins[self.first_bins[span.source()]..][span.rows()]
+                Some(&bins[self.first_bins[span.source()]..][span.rows()])
             }
-            _ => &[],
+            _ => None,
         };
-        let chunks =
-            |span, mirrors| bins_of(span).chunks(CHUNK_BINS).zip(<[u16]>::chunks(mirrors, CHUNK_BINS));
-        let mut later = map.iter().flat_map(|(span, mirrors)| chunks(span, mirrors));
+        let mut later = map.spans().iter().filter_map(bins_of);
         let mut prefetch_next = || {
-            if let Some((bins, mirrors)) = later.next() {
-                prefetch_all(bins, 0);
-                prefetch_all(mirrors, 0);
-            }
+            let bins = later.next().unwrap_or_default();
+            prefetch_all(&bins[..bins.len().min(STREAM_AHEAD_BYTES / size_of::<K::Total>().max(1))], 0);
         };
-        (0..CHUNKS_AHEAD).for_each(|_| prefetch_next());
+        (0..RUNS_AHEAD).for_each(|_| prefetch_next());
 
-        let mut scratch = Vec::new();
         for (source, map) in map.by_source() {
             let tile = self.tiles.get(source).unwrap_or_else(|| &stripe.tiles[source - self.tiles.len()]);
             if !sending.includes::<K>(tile) {
@@ -197,21 +202,20 @@ impl Wave {
             let block = match sparse {
                 _ if source >= self.tiles.len() => tile.read(ahead, tile_buffer)?,
                 Sparse::Held(blocks) => blocks[source].expect("the pass includes it"),
-                Sparse::Binned(_) => {
+                Sparse::Binned(bins) => {
+                    let bins = &bins[self.first_bins[source]..];
                     for (span, mirrors) in map.iter() {
-                        for (bins, mirrors) in chunks(span, mirrors) {
-                            prefetch_next();
-                            rows::scatter::<_, K::Combiner>(
-                                move |row| bins[row].clone(),
-                                mirrors,
-                                &mut totals[span.first_mirror()..],
-                            );
-                        }
+                        prefetch_next();
+                        rows::scatter_bins::<_, K::Combiner>(
+                            &bins[span.rows()],
+                            mirrors,
+                            &mut totals[span.first_mirror()..],
+                        );
                     }
                     continue;
                 }
             };
-            map.fold::<P, K>(sending.program, &sending.source(tile, block), totals, &mut scratch);
+            map.fold::<P, K>(sending.program, &sending.source(tile, block), totals, scratch);
         }
         Ok(())
     }
