@@ -2,12 +2,12 @@
 //!
 //! ```text
 //! coded body   message_bytes  dropped_bits:u8  [bias:u16]  [gaps between mirrors]  changes of each field ...  checksum:u32
-//! changes      [ratio:i16]  group ...
+//! changes      [ratio:i16]  block ...
 //! ```
 //!
 //! This works on encoded messages, so it serves any type whose messages all have one length. A message is cut into
 //! *fields* of eight bytes, the last of which may be shorter. A field's change is the difference of its bits as an integer,
-//! which is small for floats that are close, too. The changes of each field are zigzag coded and [packed](super::packing).
+//! which is small for floats that are close, too. The changes of each field are zigzag coded and [packed](super::levels).
 //! Where enough bits are dropped, a [prediction](super::prediction) is subtracted first.
 //!
 //! A [forgetful](History::forgetful) history writes [offsets](super::offsets) in place of the changes. So does any
@@ -17,10 +17,13 @@
 //! whatever happens to the link's connections, and both histories start empty in each attempt. A batch that
 //! is not coded changes neither. The checksum is of the messages, so histories that differed would end the attempt.
 
+use std::cell::RefCell;
+
 use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_program::Datum;
 use multiversion::multiversion;
 
+use super::levels::{BLOCK, Blocks, STRETCH, put_block, take_block};
 use super::offsets::{put_offsets, take_offsets};
 use super::packing::{GROUP, put_group, take_group};
 use super::prediction::Predictor;
@@ -30,6 +33,10 @@ use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
 const FIELD_BYTES: usize = 8;
 
 type Field = [u8; FIELD_BYTES];
+
+thread_local! {
+    static BLOCKS: RefCell<Box<Blocks>> = RefCell::default();
+}
 
 /// The last coded message of each mirror in a run, at the sender or at the receiver. It takes no memory until one is coded.
 #[derive(Default)]
@@ -98,9 +105,9 @@ impl History {
                     });
                     put_offsets(fields, quantiser, out)
                 }
-                Some(last) => {
-                    at_mirrors(last, filled.listed, |last| put_changes(fields, quantiser, last, out))
-                }
+                Some(last) => at_mirrors(last, filled.listed, |last| {
+                    BLOCKS.with_borrow_mut(|blocks| put_changes(fields, quantiser, last, blocks, out))
+                }),
                 None => put_offsets(fields, quantiser, out),
             };
             checksum = add_to_checksum(checksum, sum);
@@ -125,23 +132,23 @@ impl History {
         let listed = if entries < mirrors { take_mirrors(&mut body, entries, mirrors)? } else { Vec::new() };
         let mut checksum = 0;
         let is_first = self.message_bytes != message_bytes;
-        let take: fn(&mut &[u8], u32, &mut [u64]) -> Option<u64> = match self.is_forgetful || is_first {
-            true => take_offsets,
-            false => take_changes,
-        };
+        let has_changes = !self.is_forgetful && !is_first;
+        plain.resize(plain.len().max(entries * FIELD_BYTES), 0);
+        let fields = &mut plain.as_chunks_mut().0[..entries];
         for last in self.fields_for(mirrors, message_bytes) {
-            let sum = at_mirrors(last, &listed, |last| take(&mut body, dropped_bits, last))?;
+            let sum = at_mirrors(last, &listed, |last| match has_changes {
+                true => {
+                    BLOCKS.with_borrow_mut(|blocks| take_changes(&mut body, quantiser, last, blocks, fields))
+                }
+                false => take_offsets(&mut body, dropped_bits, last)
+                    .inspect(|_| dequantise(quantiser, last, fields)),
+            })?;
             checksum = add_to_checksum(checksum, sum);
         }
         if body != checksum.to_le_bytes() {
             return None;
         }
         if listed.is_empty() && message_bytes == FIELD_BYTES {
-            if dropped_bits == 0 {
-                return Some(bytemuck::cast_slice(&self.fields));
-            }
-            plain.resize(plain.len().max(mirrors * FIELD_BYTES), 0);
-            dequantise(quantiser, &self.fields, plain.as_chunks_mut().0);
             return Some(&plain[..mirrors * FIELD_BYTES]);
         }
         plain.clear();
@@ -212,8 +219,18 @@ fn take_mirrors(input: &mut &[u8], entries: usize, mirrors: usize) -> Option<Vec
 }
 
 /// Appends the changes from `last` to the rounded `fields`, which take their place. Returns the sum of those.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
-fn put_changes(fields: &[Field], quantiser: Quantiser, last: &mut [u64], out: &mut Vec<u8>) -> u64 {
+#[multiversion(targets(
+    "x86_64+avx512f+avx512vl+avx512dq+avx512bw+bmi1+bmi2+popcnt+lzcnt",
+    "x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"
+))]
+fn put_changes(
+    fields: &[Field],
+    quantiser: Quantiser,
+    last: &mut [u64],
+    blocks: &mut Blocks,
+    out: &mut Vec<u8>,
+) -> u64 {
+    prefetch_start(last);
     let (dropped_bits, predictor) = (quantiser.dropped_bits, Predictor::within(quantiser.dropped_bits));
     let change_of =
         move |field: &Field, last: u64| quantiser.step_of(*field).wrapping_sub(last >> dropped_bits);
@@ -223,36 +240,78 @@ fn put_changes(fields: &[Field], quantiser: Quantiser, last: &mut [u64], out: &m
             .fit_ratio(last.len(), |mirror| (last[mirror], change_of(&fields[mirror], last[mirror])));
         ratio.encode(out);
     }
-    for (fields, last) in fields.chunks(GROUP).zip(last.chunks_mut(GROUP)) {
-        prefetch_all(last, STREAM_AHEAD_BYTES);
-        let mut residuals = [0; GROUP];
-        for ((residual, field), last) in residuals.iter_mut().zip(fields).zip(last) {
-            let change = change_of(field, *last);
-            let error = change.wrapping_sub(predictor.map_or(0, |it| it.predict(*last, ratio))).cast_signed();
-            *residual = (error << 1 ^ error >> 63).cast_unsigned();
-            sum = sum.wrapping_add(advance(last, change, dropped_bits, predictor));
+    for (fields, last) in fields.chunks(BLOCK).zip(last.chunks_mut(BLOCK)) {
+        let stretches = fields.chunks(STRETCH).zip(last.chunks_mut(STRETCH));
+        for ((fields, last), residuals) in stretches.zip(blocks.numbers.as_chunks_mut::<STRETCH>().0) {
+            prefetch_all(last, STREAM_AHEAD_BYTES);
+            // Each arm gets a loop of its own, which asks nothing about the predictor.
+            let more = match predictor {
+                Some(it) => find_residuals(fields, quantiser, Some((it, ratio)), last, residuals),
+                None => find_residuals(fields, quantiser, None, last, residuals),
+            };
+            sum = sum.wrapping_add(more);
         }
-        put_group(&residuals, fields.len(), out);
+        put_block(blocks, fields.len(), out);
     }
     sum
 }
 
-/// Applies to `last` what [`put_changes`] wrote, and returns the same sum.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"))]
-fn take_changes(input: &mut &[u8], dropped_bits: u32, last: &mut [u64]) -> Option<u64> {
-    let predictor = Predictor::within(dropped_bits);
+/// Returns the sum of the rounded `fields`.
+#[inline(always)]
+fn find_residuals(
+    fields: &[Field],
+    quantiser: Quantiser,
+    prediction: Option<(Predictor, i16)>,
+    last: &mut [u64],
+    residuals: &mut [u64],
+) -> u64 {
+    let (dropped_bits, mut sum) = (quantiser.dropped_bits, 0u64);
+    for ((residual, field), last) in residuals.iter_mut().zip(fields).zip(last) {
+        let change = quantiser.step_of(*field).wrapping_sub(*last >> dropped_bits);
+        let error =
+            change.wrapping_sub(prediction.map_or(0, |(it, ratio)| it.predict(*last, ratio))).cast_signed();
+        *residual = (error << 1 ^ error >> 63).cast_unsigned();
+        sum = sum.wrapping_add(advance(last, change, dropped_bits, prediction.map(|it| it.0)));
+    }
+    sum
+}
+
+/// Applies to `last` what [`put_changes`] wrote, fills the `fields` with the result, and returns the same sum.
+#[multiversion(targets(
+    "x86_64+avx512f+avx512vl+avx512dq+avx512bw+bmi1+bmi2+popcnt+lzcnt",
+    "x86_64+avx2+bmi1+bmi2+popcnt+lzcnt"
+))]
+fn take_changes(
+    input: &mut &[u8],
+    quantiser: Quantiser,
+    last: &mut [u64],
+    blocks: &mut Blocks,
+    fields: &mut [Field],
+) -> Option<u64> {
+    prefetch_start(last);
+    let (dropped_bits, predictor) = (quantiser.dropped_bits, Predictor::within(quantiser.dropped_bits));
     let ratio = if predictor.is_some() { i16::decode(input)? } else { 0 };
-    let (mut sum, mut residuals) = (0u64, [0; GROUP]);
-    for last in last.chunks_mut(GROUP) {
-        prefetch_all(last, STREAM_AHEAD_BYTES);
-        take_group(input, last.len(), &mut residuals)?;
-        for (last, residual) in last.iter_mut().zip(&residuals) {
-            let error = residual >> 1 ^ (residual & 1).wrapping_neg();
-            let change = error.wrapping_add(predictor.map_or(0, |it| it.predict(*last, ratio)));
-            sum = sum.wrapping_add(advance(last, change, dropped_bits, predictor));
+    let mut sum = 0u64;
+    for (fields, last) in fields.chunks_mut(BLOCK).zip(last.chunks_mut(BLOCK)) {
+        take_block(input, last.len(), blocks)?;
+        let stretches = fields.chunks_mut(STRETCH).zip(last.chunks_mut(STRETCH));
+        for ((fields, last), residuals) in stretches.zip(blocks.numbers.as_chunks::<STRETCH>().0) {
+            prefetch_all(last, STREAM_AHEAD_BYTES);
+            for ((residual, field), last) in residuals.iter().zip(fields).zip(last) {
+                let error = residual >> 1 ^ (residual & 1).wrapping_neg();
+                let change = error.wrapping_add(predictor.map_or(0, |it| it.predict(*last, ratio)));
+                let history = advance(last, change, dropped_bits, predictor);
+                (*field, sum) = (quantiser.field_at(history >> dropped_bits), sum.wrapping_add(history));
+            }
         }
     }
     Some(sum)
+}
+
+/// Prefetches the part of a history that no earlier part's loop does.
+#[inline(always)]
+fn prefetch_start(last: &[u64]) {
+    prefetch_all(&last[..last.len().min(STREAM_AHEAD_BYTES / FIELD_BYTES)], 0);
 }
 
 /// Applies a `change` to a mirror's history, and returns that history without its trend.

@@ -1,7 +1,7 @@
 //! Compression of the messages that travel by mirror.
 //!
 //! A mirror's message usually differs little from its last one. So both ends keep the last one, and only the change is sent
-//! (`history.rs`, `packing.rs`). That loses nothing and serves any program. If the program declares a relative error, its
+//! (`history.rs`, `levels.rs`). That loses nothing and serves any program. If the program declares a relative error, its
 //! sums are also rounded first, to as many bits as that error needs (`rounding.rs`), and their changes are
 //! predicted (`prediction.rs`).
 //!
@@ -10,10 +10,12 @@
 //! saves fewer bytes and gives the same bits.
 
 mod history;
+mod levels;
 mod offsets;
 pub(crate) mod packing;
 mod prediction;
 pub(crate) mod rounding;
+mod simd;
 
 use std::any::TypeId;
 

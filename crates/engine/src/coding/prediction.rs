@@ -11,7 +11,7 @@
 
 use std::ops::RangeInclusive;
 
-/// A trend has a sign and six bits of exponent. The rest is its mantissa.
+/// A trend has six bits of exponent, then its mantissa, and its sign last.
 const HEAD_BITS: u32 = 7;
 const TREND_BITS: RangeInclusive<u32> = 10..=20;
 
@@ -19,6 +19,7 @@ const TREND_BITS: RangeInclusive<u32> = 10..=20;
 const SCALE: f64 = 256.0;
 /// Floats near this are the integers, so adding it converts either way in instructions that have vector forms.
 const INTEGERS: f64 = (3u64 << 51) as f64;
+const MANTISSA: u64 = (1 << 52) - 1;
 /// The ratio is a multiple of this.
 const RATIO_UNIT: f64 = 1.0 / 32768.0;
 /// The ratio is estimated from up to this many mirrors.
@@ -37,30 +38,25 @@ impl Predictor {
             .then(|| Predictor { trend_bits: dropped_bits.min(*TREND_BITS.end()) })
     }
 
-    /// Returns a trend's sign bit, and the bit of an `f64` at which the rest of the trend begins.
+    /// Returns the bits of a trend that are not its sign, and how far those lie below their place in an `f64`.
     #[inline(always)]
-    fn sign_and_shift(self) -> (u64, u32) {
-        (1 << (self.trend_bits - 1), 52 + HEAD_BITS - self.trend_bits)
+    fn mask_and_shift(self) -> (u64, u32) {
+        ((1 << self.trend_bits) - 2, 51 + HEAD_BITS - self.trend_bits)
     }
 
+    /// Only the low 52 bits of the `change` count, which alters only changes that are too large to predict anything.
     #[inline(always)]
     pub fn trend_of(self, change: u64) -> u64 {
-        let (sign, shift) = self.sign_and_shift();
-        let bits = ((f64::from_bits(INTEGERS.to_bits().wrapping_add(narrowed(change))) - INTEGERS) * SCALE)
-            .to_bits();
-        bits >> 63 << (self.trend_bits - 1) | bits >> shift & (sign - 1)
+        let ((mask, shift), zero) = (self.mask_and_shift(), (INTEGERS * SCALE).to_bits());
+        let scaled = f64::from_bits(change & MANTISSA ^ zero) - f64::from_bits(zero);
+        scaled.to_bits() >> shift & mask | scaled.to_bits() >> 63
     }
 
     /// Returns the change that is expected of a mirror whose history is `last`.
     #[inline(always)]
     pub fn predict(self, last: u64, ratio: i16) -> u64 {
-        let (sign, shift) = self.sign_and_shift();
-        let trend = f64::from_bits(
-            (last & sign) << (64 - self.trend_bits)
-                | 1 << 62
-                | (last & (sign - 1)) << shift
-                | 1 << (shift - 1),
-        );
+        let (mask, shift) = self.mask_and_shift();
+        let trend = f64::from_bits(last << 63 | (last & mask) << shift | (1 << 62 | 1 << shift));
         (trend * (f64::from(ratio) * (RATIO_UNIT / SCALE)) + INTEGERS)
             .to_bits()
             .wrapping_sub(INTEGERS.to_bits())
@@ -91,12 +87,6 @@ impl Predictor {
         }
         best
     }
-}
-
-/// Extends the sign of the low 50 bits, which alters only changes that are too large to predict anything.
-#[inline(always)]
-fn narrowed(change: u64) -> u64 {
-    ((change & ((1 << 50) - 1)) ^ 1 << 49).wrapping_sub(1 << 49)
 }
 
 #[cfg(test)]
