@@ -201,6 +201,12 @@ impl Set {
         self.occupied.drain(..).for_each(|word| self.words[word as usize] = 0);
     }
 
+    /// Empties it, and makes room for at least so many `vertices`.
+    pub fn clear_for(&mut self, vertices: usize) {
+        self.clear();
+        self.words.resize(self.words.len().max(vertices.div_ceil(64)), 0);
+    }
+
     /// Empties both sets. Gives each word in which either had members, ascending: its number, and both its values.
     pub fn drain_with(&mut self, other: &mut Set) -> Vec<(usize, u64, u64)> {
         self.occupied.extend(other.occupied.drain(..).filter(|&word| self.words[word as usize] == 0));

@@ -7,7 +7,7 @@
 //! BY_SLOT    { partition_and_lane  messages  entries  length:u32  body } ...
 //! BY_GUEST_MIRROR is the same, from the tape of the sender's guests
 //! body       PLAIN  [mirror:u32 ...]  message ...  |  CODED  or  CODED_ALONE  (see `coding/history.rs`)
-//! LENT       ticket                        of a BY_SLOT frame in shared memory
+//! LENT       ticket  frame                 a BY_SLOT frame whose bodies, but for their first bytes, lie together in shared memory
 //! ADDRESSED  partition  ids  message ...   in a strict superstep several may share a frame, each but the last followed by its count of messages
 //! MEASURED   partition  ids  length:u32  message ...  { length  heap_bytes } ...   may stand for ADDRESSED in a strict superstep
 //! REQUESTS   partition  asking_partition  first  ids
@@ -136,7 +136,9 @@ pub struct MessageBatch {
     /// Before combining.
     pub messages: u64,
     pub entries: usize,
-    /// Where the mirrors and messages are in the frame.
+    /// This is the first byte of its body, which says how the rest is [coded](crate::coding).
+    pub coding: u8,
+    /// This is where that rest is in the frame.
     pub body: Range<usize>,
 }
 
@@ -171,23 +173,47 @@ pub fn begin_batch(
     Ok(())
 }
 
-/// The batches of a whole `BY_MIRROR` frame.
-pub fn batches(frame: &[u8]) -> Option<Vec<MessageBatch>> {
-    batches_from(frame, 1)
+/// Returns the batches that fill a `frame` from its byte `first` on. One that does not decode is `None`.
+pub fn batches_from(frame: &[u8], first: usize) -> impl Iterator<Item = Option<MessageBatch>> {
+    take_each(&frame[first..], |input| {
+        let batch = take_head(input, |rest| frame.len() - rest.len())?;
+        take_bytes(input, batch.body.len()).map(|_| batch)
+    })
 }
 
-/// Returns the batches that fill a `frame` from its byte `first` on.
-pub fn batches_from(frame: &[u8], first: usize) -> Option<Vec<MessageBatch>> {
-    let (mut input, mut batches) = (frame.get(first..)?, Vec::new());
-    while !input.is_empty() {
-        let (partition, lane) = take_lane(&mut input)?;
-        let (messages, entries) = (take_count(&mut input)?, take_count(&mut input)? as usize);
-        let length = u32::decode(&mut input)? as usize;
-        let start = frame.len() - input.len();
-        take_bytes(&mut input, length)?;
-        batches.push(MessageBatch { partition, lane, messages, entries, body: start..start + length });
-    }
-    Some(batches)
+/// Does the same for the `heads` of a `LENT` frame, whose bodies have so many `bytes` together.
+///
+/// Heads that lay between their bodies would cost the reader one cache miss after another.
+pub fn lent_batches(heads: &[u8], bytes: usize) -> impl Iterator<Item = Option<MessageBatch>> {
+    let mut end = 0;
+    take_each(heads, move |input| {
+        let batch = take_head(input, |_| end)?;
+        end = batch.body.end;
+        (end <= bytes).then_some(batch)
+    })
+}
+
+fn take_each<'a, T>(
+    mut input: &'a [u8],
+    mut take: impl FnMut(&mut &'a [u8]) -> Option<T>,
+) -> impl Iterator<Item = Option<T>> {
+    std::iter::from_fn(move || {
+        let item = (!input.is_empty()).then(|| take(&mut input))?;
+        if item.is_none() {
+            input = &[];
+        }
+        Some(item)
+    })
+}
+
+/// `start_of` is given what follows the head, and returns where the body starts.
+#[inline]
+fn take_head(input: &mut &[u8], start_of: impl FnOnce(&[u8]) -> usize) -> Option<MessageBatch> {
+    let (partition, lane) = take_lane(input)?;
+    let (messages, entries) = (take_count(input)?, take_count(input)? as usize);
+    let (length, coding) = (u32::decode(input)?.checked_sub(1)? as usize, u8::decode(input)?);
+    let start = start_of(input);
+    Some(MessageBatch { partition, lane, messages, entries, coding, body: start..start + length })
 }
 
 /// A job that settles needs the `ids` to ascend.

@@ -132,6 +132,11 @@ impl SharedMemory {
         arenas.map(|arena| arena.0.len()).sum()
     }
 
+    /// Returns whether this member has an arena for member `to`.
+    pub fn lends_to(&self, to: Rank) -> bool {
+        self.outgoing.contains_key(&to)
+    }
+
     /// Joins the `pieces` of a payload where member `to` can [borrow](Self::borrow) it, if there is room.
     pub fn lend(&self, to: Rank, pieces: &[&[u8]]) -> Option<Ticket> {
         let ((arena, blocks), len) = (self.outgoing.get(&to)?, pieces.iter().map(|piece| piece.len()).sum());

@@ -316,18 +316,18 @@ impl Default for Decoder {
 /// Returns the plain form of a batch's `body`, which has so many `entries` for a run of so many `mirrors`: its mirrors unless
 /// all are filled, and then its messages.
 pub(crate) fn open_body<'a, M>(
-    body: &'a [u8],
+    (coding, body): (u8, &'a [u8]),
     (entries, mirrors): (usize, usize),
     history: &'a mut History,
     decoder: &'a mut Decoder,
 ) -> Option<&'a [u8]> {
-    let (history, coded) = match body.split_first()? {
-        (&PLAIN, plain) => return Some(plain),
-        (&CODED, coded) => (history, coded),
-        (&CODED_ALONE, coded) => (&mut decoder.forgetful, coded),
+    let history = match coding {
+        PLAIN => return Some(body),
+        CODED => history,
+        CODED_ALONE => &mut decoder.forgetful,
         _ => return None,
     };
-    history.decode(coded, (entries, mirrors), history_bytes(size_of::<M>()), &mut decoder.plain)
+    history.decode(body, (entries, mirrors), history_bytes(size_of::<M>()), &mut decoder.plain)
 }
 
 #[cfg(test)]
@@ -423,7 +423,7 @@ mod tests {
                 .unwrap();
             let mut scratch = Decoder::default();
             assert_eq!(
-                open_body::<u64>(&body, (64, 64), &mut receiver, &mut scratch),
+                open_body::<u64>((body[0], &body[1..]), (64, 64), &mut receiver, &mut scratch),
                 Some(bytemuck::cast_slice(&messages))
             );
             body[0] == CODED

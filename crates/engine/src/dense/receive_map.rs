@@ -8,14 +8,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lockstep_graph::Ascending;
-use lockstep_net::{Loan, Routes};
+use lockstep_net::{Loan, Routes, SharedMemory};
 use lockstep_program::{Combiner, Datum, Program};
 use lockstep_protocol::Rank;
 use parking_lot::Mutex;
 
 use super::lane::{Divided, Division, Stretch, look_up, mask_from, page_kind};
 use crate::bits::Set;
-use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_past};
+use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_all, prefetch_past};
 use crate::coding::{Decoder, History, open_body};
 use crate::frames::{self, LANES, Lane, MessageBatch, Tape};
 use crate::{Error, Page, PageBuffer, PageKind, Pager, Reservation, Result};
@@ -312,9 +312,15 @@ impl ReceiveMaps {
         groups.iter().map(|group| &group.places).chain(bodies)
     }
 
-    /// Whether there are as many `batches` as can come in one superstep: one from each member that has mirrors here.
-    pub fn are_all_in(&self, batches: &MessageBatches) -> bool {
-        batches.waiting.len() == self.groups.iter().map(|group| group.receive_maps.len()).sum::<usize>()
+    /// Prefetches what folding looks at before any message. The cache misses of several such calls overlap.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.groups.iter().for_each(|group| prefetch_all(&group.receive_maps, 0));
+    }
+
+    /// Returns how many batches can come in one superstep: one from each member that has mirrors here.
+    pub fn senders(&self) -> usize {
+        self.groups.iter().map(|group| group.receive_maps.len()).sum()
     }
 
     /// Returns each member that has mirrors here, with their number.
@@ -353,25 +359,24 @@ impl ReceiveMaps {
         Ok(())
     }
 
-    /// Folds the rest of the `batches` into `combined`. Unless all were full, adds the places that they reached to `has_message`.
+    /// Empties the `batches` into `combined`. Unless all were full, adds the places that they reached to `has_message`.
     pub fn fold<P: Program>(
         &self,
-        mut batches: MessageBatches,
+        batches: &mut MessageBatches,
         combined: &mut [P::Message],
         has_message: &mut Set,
         buffers: &mut [PageBuffer; 2],
     ) -> Result<Folded> {
-        let (folded, rest) = self.groups.split_at(batches.folded_groups);
-        let all_full = rest.iter().all(|group| group.is_filled_by(&batches));
+        let (folded, rest) = self.groups.split_at(std::mem::take(&mut batches.folded_groups));
+        let all_full = rest.iter().all(|group| group.is_filled_by(batches));
         for group in folded.iter().filter(|_| !all_full) {
             let lows = group.places.read_as(&mut buffers[0])?;
             let places = group.receive_maps.iter().flat_map(|receive_map| receive_map.places(lows)).flatten();
             places.for_each(|place| has_message.insert(place as usize));
         }
-        let mut messages = batches.folded_messages;
+        let mut messages = std::mem::take(&mut batches.folded_messages);
         for group in rest {
-            messages +=
-                group.fold::<P>(&mut batches, combined, (!all_full).then_some(has_message), buffers)?;
+            messages += group.fold::<P>(batches, combined, (!all_full).then_some(has_message), buffers)?;
         }
         batches.waiting.is_empty().then_some(Folded { messages, all_full }).ok_or_else(Error::malformed_frame)
     }
@@ -410,17 +415,19 @@ impl Group {
             };
             let (places, mut history) =
                 (&all_places[receive_map.mirrors.clone()], receive_map.history.lock());
-            open_body::<P::Message>(body, (batch.entries, places.len()), &mut history, &mut decoder)
-                .and_then(|input| {
-                    fold_body::<P>(
-                        input,
-                        batch.entries,
-                        (places, &receive_map.ends),
-                        combined,
-                        has_message.as_deref_mut(),
-                    )
-                })
-                .ok_or_else(Error::malformed_frame)?;
+            // A relay's maps have only one end, which is not worth a cache miss.
+            let only_end = [places.len() as u32];
+            let ends = if receive_map.ends.len() == 1 { &only_end } else { &receive_map.ends[..] };
+            open_body::<P::Message>(
+                (batch.coding, body),
+                (batch.entries, places.len()),
+                &mut history,
+                &mut decoder,
+            )
+            .and_then(|input| {
+                fold_body::<P>(input, batch.entries, (places, ends), combined, has_message.as_deref_mut())
+            })
+            .ok_or_else(Error::malformed_frame)?;
             messages += batch.messages;
         }
         DECODER.set(decoder);
@@ -555,26 +562,58 @@ fn fold_body<P: Program>(
 }
 
 impl Delivered {
-    /// Returns the batches of a `BY_MIRROR` frame that stays in its sender's memory.
-    pub fn all_lent(rank: Rank, frame: Loan) -> Option<Vec<Delivered>> {
-        let from = Origin { rank, tape: Tape::of_frame(&frame) };
-        let (batches, frame) = (frames::batches(&frame)?.into_iter(), Arc::new(frame));
-        Some(batches.map(|batch| Delivered { from, batch, body: Body::Lent(frame.clone()) }).collect())
+    /// Hands each batch of a `LENT` frame to `take`. The `frame` lacks its first byte.
+    pub fn each_lent(
+        rank: Rank,
+        frame: &[u8],
+        shared_memory: &SharedMemory,
+        mut take: impl FnMut(Delivered) -> Result<()>,
+    ) -> Result<()> {
+        let (ticket, frame) = frame.split_first_chunk().ok_or_else(Error::malformed_frame)?;
+        let loan = shared_memory.borrow(rank, *ticket).map(Arc::new);
+        let (loan, heads) = loan.zip(frame.get(1..)).ok_or_else(Error::malformed_frame)?;
+        let from = Origin { rank, tape: Tape::of_frame(frame) };
+        frames::lent_batches(heads, loan.len()).try_for_each(|batch| {
+            take(Delivered {
+                from,
+                batch: batch.ok_or_else(Error::malformed_frame)?,
+                body: Body::Lent(loan.clone()),
+            })
+        })
     }
 
-    /// Returns the batches of a `BY_MIRROR` frame. If memory has no room for the frame, each gets a page on scratch, since they are read at different times.
-    pub fn all(rank: Rank, frame: Vec<u8>, pager: &Arc<Pager>) -> Result<Vec<Delivered>> {
+    /// Hands each batch of a `BY_MIRROR` frame to `take`. If memory has no room for the frame, each gets a page on scratch, since they are
+    /// read at different times.
+    pub fn each(
+        rank: Rank,
+        frame: Vec<u8>,
+        pager: &Arc<Pager>,
+        mut take: impl FnMut(Delivered) -> Result<()>,
+    ) -> Result<()> {
         let from = Origin { rank, tape: Tape::of_frame(&frame) };
-        let batches = frames::batches(&frame).ok_or_else(Error::malformed_frame)?.into_iter();
+        let mut each = |frame: &[u8], body_of: &dyn Fn(&MessageBatch) -> Result<Body>| {
+            frames::batches_from(frame, 1).try_for_each(|batch| {
+                let batch = batch.ok_or_else(Error::malformed_frame)?;
+                take(Delivered { from, body: body_of(&batch)?, batch })
+            })
+        };
         let Some(reservation) = pager.reserve(PageKind::Messages, frame.capacity() as u64)? else {
-            let spill = |batch: MessageBatch| {
-                let body = Body::OnScratch(pager.write(PageKind::Messages, &frame[batch.body.clone()])?);
-                Ok(Delivered { from, batch, body })
-            };
-            return batches.map(spill).collect();
+            return each(&frame, &|batch| {
+                pager.write(PageKind::Messages, &frame[batch.body.clone()]).map(Body::OnScratch)
+            });
         };
         let frame = Arc::new((frame, reservation));
-        Ok(batches.map(|batch| Delivered { from, batch, body: Body::InFrame(frame.clone()) }).collect())
+        each(&frame.0, &|_| Ok(Body::InFrame(frame.clone())))
+    }
+
+    #[cfg(test)]
+    pub fn all(rank: Rank, frame: Vec<u8>, pager: &Arc<Pager>) -> Result<Vec<Delivered>> {
+        let mut all = Vec::new();
+        let take = |batch| {
+            all.push(batch);
+            Ok(())
+        };
+        Delivered::each(rank, frame, pager, take).map(|()| all)
     }
 }
 
@@ -620,14 +659,19 @@ mod tests {
             };
             frames::put_batch(&mut frame, (PartitionId(0), frames::Lane::Main), 9, reached.len(), put_plain)
                 .unwrap();
-            let batches = MessageBatches {
+            let mut batches = MessageBatches {
                 waiting: Delivered::all(Rank(0), frame, &pager).unwrap(),
                 ..MessageBatches::default()
             };
             let (receive_maps, mut combined) =
                 (ReceiveMaps::new(&lists, &places, &pager).unwrap(), vec![0; 200_002]);
             receive_maps
-                .fold::<Checksum>(batches, &mut combined, &mut Set::none(200_002), &mut Default::default())
+                .fold::<Checksum>(
+                    &mut batches,
+                    &mut combined,
+                    &mut Set::none(200_002),
+                    &mut Default::default(),
+                )
                 .unwrap();
             let filled = (0..).zip(combined).filter(|&(_, total)| total != 0);
             assert!(filled.eq(reached.iter().map(|&place| (place, u64::from(place)))), "{listed:?}");
@@ -667,8 +711,9 @@ mod tests {
                 receive_maps.fold_early::<PageRank>(&mut batches, &mut combined, buffers).unwrap();
             }
             assert_eq!(batches.waiting.len(), order.len() - early_groups);
-            let folded =
-                receive_maps.fold::<PageRank>(batches, &mut combined, &mut has_message, buffers).unwrap();
+            let folded = receive_maps
+                .fold::<PageRank>(&mut batches, &mut combined, &mut has_message, buffers)
+                .unwrap();
             assert_eq!(
                 (combined[0], folded.messages, folded.all_full),
                 (total, 5 * order.len() as u64, order.len() == 4)

@@ -9,6 +9,7 @@
 //! Batches are folded by rank in both cases, so the moment has no effect on the bits.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use lockstep_graph::Numbering;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 use super::lane::{Division, Masks, mask_of};
 use super::receive_map::{Delivered, MessageBatches, MirrorLists, ReceiveMaps, RunMasks};
 use crate::bits::Set;
+use crate::cache::prefetch_all;
 use crate::coding::{Encoder, Filled, SenderState};
 use crate::frames::{self, BY_MIRROR, LANES, Lane, Tape, put_batch};
 use crate::{
@@ -31,7 +33,17 @@ const FRAME_BYTES: usize = 256 << 10;
 
 /// These are in the order of their [`Key`]s and lanes. There are none in a direct exchange.
 #[derive(Default)]
-pub(crate) struct RelayBuffers(Vec<RelayBuffer>);
+pub(crate) struct RelayBuffers(Vec<RelayBuffer>, Directory);
+
+/// This has what an arriving batch needs to know of its relay buffer, by partition and lane. A wide job's relay gets tens of thousands
+/// of small batches in a superstep, and the buffers themselves are never in cache by then.
+type Directory = Vec<[Option<Listing>; LANES.len()]>;
+
+#[derive(Clone, Copy)]
+struct Listing {
+    index: u32,
+    senders: NonZeroU32,
+}
 
 /// A partition's owner, and the partition.
 pub(crate) type Key = (Rank, PartitionId);
@@ -48,7 +60,13 @@ impl FromIterator<RelayBuffer> for RelayBuffers {
     fn from_iter<I: IntoIterator<Item = RelayBuffer>>(relay_buffers: I) -> Self {
         let mut relay_buffers = Vec::from_iter(relay_buffers);
         relay_buffers.sort_by_key(|relay_buffer| (relay_buffer.key, relay_buffer.lane));
-        RelayBuffers(relay_buffers)
+        let partitions = relay_buffers.iter().map(|it| it.key.1.index() + 1).max().unwrap_or(0);
+        let mut directory = vec![[None; LANES.len()]; partitions];
+        for (index, RelayBuffer { key, lane, receive_maps, .. }) in (0..).zip(&relay_buffers) {
+            directory[key.1.index()][*lane as usize] =
+                NonZeroU32::new(receive_maps.senders() as u32).map(|senders| Listing { index, senders });
+        }
+        RelayBuffers(relay_buffers, directory)
     }
 }
 
@@ -107,7 +125,7 @@ impl RelayBuffers {
             },
         )?;
         let (parts, masks): (Vec<_>, _) = parts.into_iter().unzip();
-        self.0 = parts.into_iter().flatten().filter(|relay_buffer| relay_buffer.mirrors > 0).collect();
+        *self = parts.into_iter().flatten().filter(|relay_buffer| relay_buffer.mirrors > 0).collect();
         Ok(masks)
     }
 
@@ -124,39 +142,56 @@ impl RelayBuffers {
 
 /// One superstep's batches that wait in a relay's buffers.
 pub(crate) struct Relay<'a, M> {
-    relay_buffers: &'a [RelayBuffer],
+    relay_buffers: &'a RelayBuffers,
     encoder: Encoder<'a>,
-    /// The batches that have arrived for each relay buffer.
-    waiting: Mutex<Vec<MessageBatches>>,
+    waiting: Mutex<Waiting>,
     buffer_pool: Mutex<Vec<Watched<PooledBuffer<M>>>>,
 }
 
-/// A relay buffer with the batches to fold.
-type Ready<'a> = (&'a RelayBuffer, MessageBatches);
+/// The batches for each relay buffer form a linked list, so that adding one touches no memory that has left the cache.
+#[derive(Default)]
+struct Waiting {
+    /// These are in the order of their arrival. Each has the place of the batch that came before it for the same buffer.
+    batches: Vec<(Option<Delivered>, u32)>,
+    /// For each relay buffer, this has its number of batches and the place of the last.
+    lists: Vec<(u32, u32)>,
+}
+
+impl Waiting {
+    fn take(&mut self, index: u32, batches: &mut MessageBatches) {
+        let (count, mut place) = std::mem::take(&mut self.lists[index as usize]);
+        for _ in 0..count {
+            // The same sender's batches for the next buffers follow.
+            prefetch_all(&self.batches[place as usize..][..1], 2 * size_of_val(&self.batches[0]));
+            let (batch, earlier) = &mut self.batches[place as usize];
+            batches.push(batch.take().expect("a batch is in one list"));
+            place = *earlier;
+        }
+    }
+}
 
 impl<'a, M: Default + Send> Relay<'a, M> {
-    pub fn new(RelayBuffers(relay_buffers): &'a RelayBuffers, encoder: Encoder<'a>) -> Self {
-        let waiting = Mutex::new(relay_buffers.iter().map(|_| MessageBatches::default()).collect());
-        Relay { relay_buffers, encoder, waiting, buffer_pool: Mutex::default() }
+    pub fn new(relay_buffers: &'a RelayBuffers, encoder: Encoder<'a>) -> Self {
+        Relay { relay_buffers, encoder, waiting: Mutex::default(), buffer_pool: Mutex::default() }
     }
 
-    /// Takes the batches of one frame, and forwards the relay buffers that they complete.
-    pub fn receive<P: Program<Message = M>>(
-        &self,
-        batches: Vec<(Key, Delivered)>,
-        forward: Forward,
-    ) -> Result<()> {
-        let (mut waiting, mut complete) = (self.waiting.lock(), Vec::new());
-        for (key, batch) in batches {
-            let index =
-                self.relay_buffers.binary_search_by_key(&(key, batch.batch.lane), |it| (it.key, it.lane));
-            let index = index.map_err(|_| Error::malformed_frame())?;
-            waiting[index].push(batch);
-            if self.relay_buffers[index].receive_maps.are_all_in(&waiting[index]) {
-                complete.push((&self.relay_buffers[index], std::mem::take(&mut waiting[index])));
-            }
-        }
-        drop(waiting);
+    /// Takes a batch for another member's partition. If it was the last for its relay buffer, that is added to the `complete` ones.
+    pub fn add(&self, delivered: Delivered, complete: &mut Vec<u32>) -> Result<()> {
+        let (RelayBuffers(relay_buffers, directory), batch) = (self.relay_buffers, &delivered.batch);
+        let listing = directory.get(batch.partition.index()).and_then(|lanes| lanes[batch.lane as usize]);
+        let Listing { index, senders } = listing.ok_or_else(Error::malformed_frame)?;
+        let Waiting { batches, lists } = &mut *self.waiting.lock();
+        lists.resize(relay_buffers.len(), (0, 0));
+        let (count, last) = &mut lists[index as usize];
+        let earlier = std::mem::replace(last, batches.len() as u32);
+        batches.push((Some(delivered), earlier));
+        *count += 1;
+        complete.extend((*count == senders.get()).then_some(index));
+        Ok(())
+    }
+
+    /// Folds the relay buffers that are `complete`, and forwards them.
+    pub fn forward<P: Program<Message = M>>(&self, complete: &[u32], forward: Forward) -> Result<()> {
         if complete.is_empty() {
             return Ok(());
         }
@@ -165,57 +200,69 @@ impl<'a, M: Default + Send> Relay<'a, M> {
             forward(owner, messages, frame);
             Ok(())
         };
-        by_owner(&mut complete).try_for_each(|relay_buffers| {
-            fold_and_send::<P>(relay_buffers, &self.encoder, &mut pooled_buffer, &send)
-        })?;
+        self.by_owner(complete)
+            .try_for_each(|same| self.fold_and_send::<P>(same, &mut pooled_buffer, &send))?;
         self.buffer_pool.lock().push(pooled_buffer);
         Ok(())
     }
 
     /// Sends the relay buffers that still wait. The row must have sent all that it will.
     pub fn finish<P: Program<Message = M>>(&self, own: Rank, second_hop: &SecondHop<Error>) -> Result<()> {
-        let waiting = Vec::from_iter(self.waiting.lock().iter_mut().map(std::mem::take));
-        let mut rest: Vec<_> =
-            self.relay_buffers.iter().zip(waiting).filter(|(_, batches)| !batches.is_empty()).collect();
-        let below = rest.partition_point(|(relay_buffer, _)| relay_buffer.key.0 < own);
+        let has_any = |(index, &(count, _)): (u32, &(u32, u32))| (count > 0).then_some(index);
+        let mut rest = Vec::from_iter((0..).zip(&self.waiting.lock().lists).filter_map(has_any));
+        let below = rest.partition_point(|&index| self.owner_of(index) < own);
         rest.rotate_left(below);
-        parallel_calls(by_owner(&mut rest), |pooled_buffer, relay_buffers| {
-            fold_and_send::<P>(relay_buffers, &self.encoder, pooled_buffer, &|owner, messages, frame| {
+        parallel_calls(Vec::from_iter(self.by_owner(&rest)), |pooled_buffer, same| {
+            self.fold_and_send::<P>(same, pooled_buffer, &|owner, messages, frame| {
                 Caller::waiting(|| second_hop.send(owner, messages, frame))
             })
         })
         .map(drop)
     }
-}
 
-fn by_owner<'a, 'b>(relay_buffers: &'a mut [Ready<'b>]) -> impl Iterator<Item = &'a mut [Ready<'b>]> + Send {
-    relay_buffers.chunk_by_mut(|a, b| a.0.key.0 == b.0.key.0)
-}
-
-/// The `relay_buffers` all have the same owner.
-fn fold_and_send<P: Program>(
-    relay_buffers: &mut [Ready],
-    encoder: &Encoder,
-    pooled_buffer: &mut PooledBuffer<P::Message>,
-    send: &dyn Fn(Rank, u64, Vec<u8>) -> Result<()>,
-) -> Result<()> {
-    let (owner, mut frame, mut messages) = (relay_buffers[0].0.key.0, vec![BY_MIRROR], 0);
-    let mut relay_buffers = relay_buffers.iter_mut().peekable();
-    while let Some((relay_buffer, batches)) = relay_buffers.next() {
-        messages += relay_buffer.fold::<P>(std::mem::take(batches), encoder, pooled_buffer, &mut frame)?;
-        if frame.len() >= FRAME_BYTES || relay_buffers.peek().is_none() {
-            send(owner, std::mem::take(&mut messages), std::mem::replace(&mut frame, vec![BY_MIRROR]))?;
-        }
+    fn owner_of(&self, index: u32) -> Rank {
+        self.relay_buffers.0[index as usize].key.0
     }
-    Ok(())
+
+    fn by_owner<'i>(&self, indexes: &'i [u32]) -> impl Iterator<Item = &'i [u32]> {
+        indexes.chunk_by(|&a, &b| self.owner_of(a) == self.owner_of(b))
+    }
+
+    /// The relay buffers with these `indexes` all have the same owner.
+    fn fold_and_send<P: Program<Message = M>>(
+        &self,
+        indexes: &[u32],
+        pooled_buffer: &mut PooledBuffer<M>,
+        send: &dyn Fn(Rank, u64, Vec<u8>) -> Result<()>,
+    ) -> Result<()> {
+        indexes.iter().for_each(|&index| self.relay_buffers.0[index as usize].receive_maps.prefetch());
+        let mut messages = 0;
+        for (nth, &index) in indexes.iter().enumerate() {
+            if pooled_buffer.frame.is_empty() {
+                pooled_buffer.frame.push(BY_MIRROR);
+            }
+            self.waiting.lock().take(index, &mut pooled_buffer.batches);
+            messages += self.relay_buffers.0[index as usize].fold::<P>(&self.encoder, pooled_buffer)?;
+            let frame = &mut pooled_buffer.frame;
+            if frame.len() >= FRAME_BYTES || nth + 1 == indexes.len() {
+                // Growing each frame step by step would be slow in a heap that has many holes.
+                send(self.owner_of(index), std::mem::take(&mut messages), frame.clone())?;
+                frame.clear();
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Working memory.
 #[derive(Default)]
 struct PooledBuffer<M> {
+    batches: MessageBatches,
     totals: Vec<M>,
+    reached: Set,
     mirrors: Vec<u32>,
     buffers: [PageBuffer; 2],
+    frame: Vec<u8>,
 }
 
 impl RelayBuffer {
@@ -223,19 +270,17 @@ impl RelayBuffer {
         RelayBuffer { key, lane, receive_maps, mirrors, coding: SenderState::default() }
     }
 
-    /// Adds one batch for all the `batches` to `frame`, and gives how many messages it stands for.
+    /// Adds one batch for all of the `pooled_buffer`'s to its frame, and returns how many messages it stands for.
     fn fold<P: Program>(
         &self,
-        batches: MessageBatches,
         encoder: &Encoder,
         pooled_buffer: &mut PooledBuffer<P::Message>,
-        frame: &mut Vec<u8>,
     ) -> Result<u64> {
-        let PooledBuffer { totals, mirrors, buffers } = pooled_buffer;
+        let PooledBuffer { batches, totals, reached, mirrors, buffers, frame } = pooled_buffer;
         totals.clear();
         totals.resize(self.mirrors, P::Combiner::empty());
-        let mut reached = Set::none(self.mirrors);
-        let folded = self.receive_maps.fold::<P>(batches, totals, &mut reached, buffers)?;
+        reached.clear_for(self.mirrors);
+        let folded = self.receive_maps.fold::<P>(batches, totals, reached, buffers)?;
         mirrors.clear();
         if !folded.all_full {
             reached.sort();
@@ -272,8 +317,13 @@ mod tests {
         (0..3).for_each(|rank| lists.push(Rank(rank), rank.into(), 1, unread.clone()));
         let (receive_maps, coding) =
             (ReceiveMaps::new(&lists, &[0; 3], &pager).unwrap(), SenderState::default());
-        let relay_buffers =
-            RelayBuffers(vec![RelayBuffer { key, lane: Lane::Main, receive_maps, mirrors: 1, coding }]);
+        let relay_buffers = RelayBuffers::from_iter([RelayBuffer {
+            key,
+            lane: Lane::Main,
+            receive_maps,
+            mirrors: 1,
+            coding,
+        }]);
         let routes = Routes::new([0; 8].into(), 2);
         let encoder = Policy::new(&Parameters::build::<PageRank>([].into()).unwrap(), Compression::NONE);
         let encoder = encoder.encoder(&routes, Rank(0), 0, 1);
@@ -293,10 +343,9 @@ mod tests {
             let forward = |to, messages, frame| sent.borrow_mut().push((to, messages, frame));
             for rank in order {
                 assert!(sent.borrow().is_empty());
-                let batches = Delivered::all(Rank(rank), frame_of(2, values[rank as usize]), &pager).unwrap();
-                relay
-                    .receive::<PageRank>(batches.into_iter().map(|batch| (key, batch)).collect(), &forward)
-                    .unwrap();
+                let (frame, mut complete) = (frame_of(2, values[rank as usize]), Vec::new());
+                Delivered::each(Rank(rank), frame, &pager, |batch| relay.add(batch, &mut complete)).unwrap();
+                relay.forward::<PageRank>(&complete, &forward).unwrap();
             }
             assert_eq!(sent.into_inner(), [(key.0, 6, frame_of(6, 1.0))]);
         }

@@ -5,17 +5,18 @@
 //! relay (in a direct exchange, each owner). A mirror receives its rows in the order of their blocks, so where stripes are cut has no effect
 //! on the result.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use lockstep_graph::BlockView;
-use lockstep_net::{Round, SharedMemory};
+use lockstep_net::{Round, SharedMemory, Ticket};
 use lockstep_program::{Datum, Program};
 use lockstep_protocol::{PartitionId, Rank};
 
 use super::outgoing::OutgoingValues;
 use super::totals::{Pass, Source};
 use crate::coding::{Encoder, Filled, PLAIN, SenderState};
-use crate::frames::{LENT, Lane, Tape, begin_batch, put_batch};
+use crate::frames::{LENT, Lane, Tape, batches_from, begin_batch, put_batch};
 use crate::partition::BlockPage;
 use crate::{Caller, Error, Page, PageBuffer, ReadAhead, Result};
 
@@ -79,16 +80,26 @@ impl<'a, P: Program> Sending<'a, P> {
 
     /// A frame that is coded is small, and takes the link.
     fn send(&self, to: Rank, messages: u64, frame: Vec<u8>) -> Result<()> {
-        if self.encoder.codes_for(to) || !self.lend(to, messages, &[&frame])? {
-            Caller::waiting(|| self.round.send(to, messages, frame))?;
+        if !self.encoder.codes_for(to) && self.shared_memory.lends_to(to) {
+            let (mut heads, mut bodies, mut end) = (Vec::new(), Vec::new(), 0);
+            for batch in batches_from(&frame, 1).flatten() {
+                heads
+                    .extend_from_slice(&frame[std::mem::replace(&mut end, batch.body.end)..batch.body.start]);
+                bodies.push(&frame[batch.body]);
+            }
+            if self.lend(to, messages, &heads, &bodies)? {
+                return Ok(());
+            }
         }
-        Ok(())
+        Caller::waiting(|| self.round.send(to, messages, frame))
     }
 
-    /// Returns whether the frame that has these `pieces` could be sent through shared memory.
-    fn lend(&self, to: Rank, messages: u64, pieces: &[&[u8]]) -> Result<bool> {
-        let Some(ticket) = self.shared_memory.lend(to, pieces) else { return Ok(false) };
-        let (frame, bytes) = ([&[LENT], &ticket[..]].concat(), pieces.iter().map(|piece| piece.len()).sum());
+    /// Returns whether the frame that has these `heads` and `bodies` could be sent through shared memory, and was shorter for it.
+    fn lend(&self, to: Rank, messages: u64, heads: &[u8], bodies: &[&[u8]]) -> Result<bool> {
+        let body_bytes: usize = bodies.iter().map(|body| body.len()).sum();
+        let ticket = (body_bytes > 1 + size_of::<Ticket>()).then(|| self.shared_memory.lend(to, bodies));
+        let Some(ticket) = ticket.flatten() else { return Ok(false) };
+        let (frame, bytes) = ([&[LENT], &ticket[..], heads].concat(), heads.len() + body_bytes);
         Caller::waiting(|| self.round.send_reference(to, messages, frame, bytes)).map(|()| true)
     }
 
@@ -100,23 +111,37 @@ impl<'a, P: Program> Sending<'a, P> {
         send_maps: &[SendMap],
         totals: &[P::Message],
     ) -> Result<()> {
-        let (mut heads, mut bodies) = (Vec::new(), Vec::new());
-        for &SendMap { partition, lane, ref mirrors, edges, .. } in send_maps {
-            let (start, body) = (heads.len(), Datum::encoded(&totals[mirrors.clone()]));
-            let put_kind = |head: &mut Vec<u8>| {
-                head.push(PLAIN);
-                Ok(())
-            };
-            begin_batch(&mut heads, (partition, lane), edges, mirrors.len(), put_kind, body.len())?;
-            bodies.push((start..heads.len(), body));
+        // One long copy is much quicker than many short ones, because it need not read what it overwrites.
+        let is_in_place = matches!(Datum::encoded(&totals[..0]), Cow::Borrowed(_));
+        let runs = || send_maps.chunk_by(|a, b| is_in_place && a.mirrors.end == b.mirrors.start);
+        let mirrors_of = |run: &[SendMap]| run[0].mirrors.start..run[run.len() - 1].mirrors.end;
+        let encoded = Vec::from_iter(runs().map(|run| Datum::encoded(&totals[mirrors_of(run)])));
+        let bodies = Vec::from_iter(encoded.iter().map(|body| &**body));
+        let mut heads = Vec::with_capacity(frame_bytes(send_maps, 0));
+        heads.push(send_maps[0].tape.frame_kind());
+        let mut batches = Vec::with_capacity(send_maps.len());
+        for (run, mut rest) in runs().zip(bodies.iter().copied()) {
+            for &SendMap { partition, lane, ref mirrors, edges, .. } in run {
+                let bytes =
+                    if is_in_place { Datum::encoded(&totals[mirrors.clone()]).len() } else { rest.len() };
+                let put_kind = |head: &mut Vec<u8>| {
+                    head.push(PLAIN);
+                    Ok(())
+                };
+                begin_batch(&mut heads, (partition, lane), edges, mirrors.len(), put_kind, bytes)?;
+                batches.push((heads.len(), rest.split_off(..bytes).expect("the run has all its batches")));
+            }
         }
-        let kind = [send_maps[0].tape.frame_kind()];
-        let mut pieces = vec![&kind[..]];
-        pieces.extend(bodies.iter().flat_map(|(head, body)| [&heads[head.clone()], body]));
-        if !self.lend(to, messages, &pieces)? {
-            Caller::waiting(|| self.round.send(to, messages, pieces.concat()))?;
+        if self.lend(to, messages, &heads, &bodies)? {
+            return Ok(());
         }
-        Ok(())
+        let (mut frame, mut start) =
+            (Vec::with_capacity(heads.len() + bodies.iter().map(|body| body.len()).sum::<usize>()), 0);
+        for (end, body) in batches {
+            frame.extend_from_slice(&heads[std::mem::replace(&mut start, end)..end]);
+            frame.extend_from_slice(body);
+        }
+        Caller::waiting(|| self.round.send(to, messages, frame))
     }
 
     /// A partition that is ahead in a replay has read this superstep's messages already.

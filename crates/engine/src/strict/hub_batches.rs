@@ -52,11 +52,13 @@ impl HubBatches {
         mut take: impl FnMut(Range<usize>, &mut [M]),
     ) -> Result<()> {
         let (mut decoder, mut messages) = (Decoder::default(), Vec::new());
-        let read_one = |frames::MessageBatch { partition, entries, body, .. }| {
+        let read_one = |batch: Option<_>| {
+            let frames::MessageBatch { partition, entries, coding, body, .. } = batch?;
             let hubs =
                 (partition.index() < partitioning.partitions()).then(|| partitioning.hubs_in(partition))?;
             let history = self.received.entry(partition).or_default();
-            let mut input = open_body::<M>(&batches[body], (entries, hubs.len()), history, &mut decoder)?;
+            let mut input =
+                open_body::<M>((coding, &batches[body]), (entries, hubs.len()), history, &mut decoder)?;
             let listed =
                 input.split_off(..if hubs.len().checked_sub(entries)? > 0 { 4 * entries } else { 0 })?;
             messages.resize(entries, M::default());
@@ -70,8 +72,6 @@ impl HubBatches {
             }
             Some(())
         };
-        frames::batches_from(batches, 0)
-            .and_then(|batches| batches.into_iter().try_for_each(read_one))
-            .ok_or_else(Error::malformed_frame)
+        frames::batches_from(batches, 0).try_for_each(read_one).ok_or_else(Error::malformed_frame)
     }
 }

@@ -24,7 +24,7 @@ use super::unknown_ids::UnknownIds;
 use crate::bits::Set;
 use crate::coding::Encoder;
 use crate::dense::receive_map::{Delivered, MessageBatches};
-use crate::dense::relay::{Key, Relay};
+use crate::dense::relay::Relay;
 use crate::frames::{self, BY_GUEST_MIRROR, BY_MIRROR, LANES, LENT, Lane, REQUESTS};
 use crate::in_edges::InEdgeMessages;
 use crate::plan::shard::Shard;
@@ -196,15 +196,20 @@ impl<'a, M: Datum> Arrivals<'a, M> {
         forward: Forward,
     ) -> Result<()> {
         if let Some(&(BY_MIRROR | BY_GUEST_MIRROR | LENT)) = frame.first() {
-            let borrow = |ticket: &[u8]| {
-                Delivered::all_lent(from, self.plan.shared_memory.borrow(from, ticket.try_into().ok()?)?)
+            let mut complete = Vec::new();
+            let take = |delivered: Delivered| {
+                let Some(shard) = self.plan.shard_index(delivered.batch.partition) else {
+                    return self.relay.add(delivered, &mut complete);
+                };
+                let (lane, mut arrived) = (delivered.batch.lane, self.lock(shard));
+                arrived.batches[lane as usize].push(delivered);
+                self.fold_early::<P>(shard, lane, &mut arrived)
             };
-            let batches = match frame.strip_prefix(&[LENT]) {
-                Some(ticket) => borrow(ticket).ok_or_else(Error::malformed_frame)?,
-                None => Delivered::all(from, frame, &self.plan.pager)?,
-            };
-            let for_others = self.keep_own_batches::<P>(batches)?;
-            return self.relay.receive::<P>(for_others, forward);
+            match frame.strip_prefix(&[LENT]) {
+                Some(frame) => Delivered::each_lent(from, frame, &self.plan.shared_memory, take)?,
+                None => Delivered::each(from, frame, &self.plan.pager, take)?,
+            }
+            return self.relay.forward::<P>(&complete, forward);
         }
         if frame.first() == Some(&REQUESTS) {
             let shard = frames::addressee(&frame).and_then(|partition| self.plan.shard_index(partition));
@@ -240,26 +245,6 @@ impl<'a, M: Datum> Arrivals<'a, M> {
     /// Another thread may hold the lock while it waits for the scratch disk.
     fn lock(&self, shard: usize) -> MutexGuard<'_, Arrived<M>> {
         Caller::waiting(|| self.by_shard[shard].lock())
-    }
-
-    /// Returns the batches that are for other members' partitions.
-    fn keep_own_batches<P: Program<Message = M>>(
-        &self,
-        batches: Vec<Delivered>,
-    ) -> Result<Vec<(Key, Delivered)>> {
-        let mut for_others = Vec::new();
-        for delivered in batches {
-            let (partition, lane) = (delivered.batch.partition, delivered.batch.lane);
-            if let Some(shard) = self.plan.shard_index(partition) {
-                let mut arrived = self.lock(shard);
-                arrived.batches[lane as usize].push(delivered);
-                self.fold_early::<P>(shard, lane, &mut arrived)?;
-            } else {
-                let owner = self.plan.owners.get(partition.index()).ok_or_else(Error::malformed_frame)?;
-                for_others.push(((*owner, partition), delivered));
-            }
-        }
-        Ok(for_others)
     }
 
     /// Folds those of a `lane`'s batches whose turn has come, if memory is short but has room for the shard's totals.
@@ -333,10 +318,10 @@ impl<M: Datum> Arrived<M> {
         match &mut inbox.messages {
             Waiting::Combined(combined) => {
                 let lanes = LANES.into_iter().zip(std::mem::take(&mut self.batches));
-                for (lane, batches) in lanes.filter(|(_, batches)| !batches.is_empty()) {
+                for (lane, mut batches) in lanes.filter(|(_, batches)| !batches.is_empty()) {
                     let (receive_maps, reached) = shard.lane(lane).ok_or_else(Error::malformed_frame)?;
                     let by_mirror =
-                        receive_maps.fold::<P>(batches, combined, &mut inbox.has_message, buffers)?;
+                        receive_maps.fold::<P>(&mut batches, combined, &mut inbox.has_message, buffers)?;
                     if by_mirror.all_full && by_mirror.messages > 0 {
                         inbox.has_message.insert_all(reached);
                     }
