@@ -10,8 +10,8 @@
 //! which is small for floats that are close, too. The changes of each field are zigzag coded and [packed](super::levels).
 //! Where enough bits are dropped, a [prediction](super::prediction) is subtracted first.
 //!
-//! A [forgetful](History::forgetful) history writes [offsets](super::offsets) in place of the changes. So does any
-//! history for its first batch.
+//! A [forgetful](History::forgetful) history writes [offsets](super::offsets) in place of the changes. Any other
+//! history's first batch has a [dictionary](super::dictionary).
 //!
 //! Invariant: the two ends of a run of mirrors hold equal histories. Each batch reaches its receiver once and in order,
 //! whatever happens to the link's connections, and both histories start empty in each attempt. A batch that
@@ -23,6 +23,7 @@ use lockstep_graph::bytes::{put_count, take_count};
 use lockstep_program::Datum;
 use multiversion::multiversion;
 
+use super::dictionary::{put_first, take_first};
 use super::levels::{BLOCK, Blocks, STRETCH, put_block, take_block};
 use super::offsets::{put_offsets, take_offsets};
 use super::packing::{GROUP, put_group, take_group};
@@ -98,15 +99,9 @@ impl History {
                 &gathered[..]
             };
             let sum = match lasts.as_mut().and_then(Iterator::next) {
-                Some(last) if is_first => {
-                    let rounded = |field: &Field| quantiser.step_of(*field) << quantiser.dropped_bits;
-                    at_mirrors(last, filled.listed, |last| {
-                        last.iter_mut().zip(fields).for_each(|(last, field)| *last = rounded(field))
-                    });
-                    put_offsets(fields, quantiser, out)
-                }
                 Some(last) => at_mirrors(last, filled.listed, |last| {
-                    BLOCKS.with_borrow_mut(|blocks| put_changes(fields, quantiser, last, blocks, out))
+                    let put = if is_first { put_first } else { put_changes };
+                    BLOCKS.with_borrow_mut(|blocks| put(fields, quantiser, last, blocks, out))
                 }),
                 None => put_offsets(fields, quantiser, out),
             };
@@ -132,17 +127,19 @@ impl History {
         let listed = if entries < mirrors { take_mirrors(&mut body, entries, mirrors)? } else { Vec::new() };
         let mut checksum = 0;
         let is_first = self.message_bytes != message_bytes;
-        let has_changes = !self.is_forgetful && !is_first;
+        let is_forgetful = self.is_forgetful;
         plain.resize(plain.len().max(entries * FIELD_BYTES), 0);
         let fields = &mut plain.as_chunks_mut().0[..entries];
         for last in self.fields_for(mirrors, message_bytes) {
-            let sum = at_mirrors(last, &listed, |last| match has_changes {
-                true => {
-                    BLOCKS.with_borrow_mut(|blocks| take_changes(&mut body, quantiser, last, blocks, fields))
-                }
-                false => take_offsets(&mut body, dropped_bits, last)
-                    .inspect(|_| dequantise(quantiser, last, fields)),
-            })?;
+            let mut take = |last: &mut [u64], blocks: &mut Blocks| {
+                let sum = match (is_forgetful, is_first) {
+                    (true, _) => take_offsets(&mut body, dropped_bits, last),
+                    (false, true) => take_first(&mut body, dropped_bits, last, blocks),
+                    (false, false) => return take_changes(&mut body, quantiser, last, blocks, fields),
+                };
+                sum.inspect(|_| dequantise(quantiser, last, fields))
+            };
+            let sum = at_mirrors(last, &listed, |last| BLOCKS.with_borrow_mut(|blocks| take(last, blocks)))?;
             checksum = add_to_checksum(checksum, sum);
         }
         if body != checksum.to_le_bytes() {

@@ -9,6 +9,7 @@
 //! anything but whether all have the memory for histories. Without them each batch is coded by itself (`offsets.rs`), which
 //! saves fewer bytes and gives the same bits.
 
+mod dictionary;
 mod history;
 mod levels;
 mod offsets;
