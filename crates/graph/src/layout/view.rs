@@ -10,6 +10,7 @@ use crate::{Packed, words};
 
 /// Class `c` holds the rows of `c + 1` edges, and class `LONG` all longer ones.
 pub(super) const LONG: usize = 16;
+const SCANNED_ROWS: usize = 48;
 
 #[derive(Clone, Copy)]
 pub struct BlockView<'a> {
@@ -121,7 +122,12 @@ impl<'a> BlockView<'a> {
 
     /// Splits `rows` into those whose targets are below `id`, and the rest.
     pub fn split(&self, rows: Rows, id: u64) -> (Rows, Rows) {
-        let middle = self.targets.seek(rows.range(), id) as u32;
+        // Among thousands of partitions most runs are short. A scan mispredicts once for such a run, and a search at every step.
+        let scanned = rows.first as usize..rows.range().end.min(rows.first as usize + SCANNED_ROWS);
+        let middle = match self.targets.slice(scanned.clone()).position(|target| target >= id) {
+            Some(count) => scanned.start + count,
+            None => self.targets.seek(scanned.end..rows.range().end, id),
+        } as u32;
         (Rows { end: middle, ..rows }, Rows { first: middle, ..rows })
     }
 
