@@ -51,17 +51,6 @@ def finish_after_a_loss(site: Site, names: str, words: str, monkeypatch: pytest.
     return reach(lambda it: it["state"] == "done")
 
 
-@fails_on_request("plans-are-not-kept-with-one-worker-a-machine")
-def test_survivors_keep_their_plans_with_one_worker_a_machine(
-    site: Site, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    finish_after_a_loss(
-        site, "abcdefgh", "pagerank --input generated:web?scale=15 --iterations 100", monkeypatch
-    )
-    if "kept their plans" not in log():
-        raise BrokenPromise("no survivor kept its plan")
-
-
 @fails_on_request("searches-from-each-source-are-never-replayed")
 def test_a_search_from_each_source_is_replayed(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
     do("lockstep generate road --side 200 --output roads")

@@ -19,6 +19,9 @@ use crate::{Error, PagedPartition, Result};
 
 /// Guests are planned anew in each attempt, so keeping the rest gains little once they are over one part in this many.
 const MOST_GUESTS_SHARE: usize = 4;
+/// Without relays, an adopter sends two values to each vertex that both of its tapes reach. At an eighth of a web graph that adds 8% to
+/// the bytes between machines, and at a quarter 20%, which soon costs more than a fresh plan.
+const MOST_DIRECT_GUESTS_SHARE: usize = 7;
 /// Guests that are not combined with their row add about twice their share of the graph to the bytes of each superstep. Up to one
 /// part in this many, relays pass them on unread. `journal/guests.md` has the measurements.
 pub(super) const UNCOMBINED_GUESTS_SHARE: usize = 64;
@@ -137,11 +140,15 @@ impl Succession {
         }))
     }
 
-    /// Many guests need relays to combine them, unless no frame crosses the network.
+    /// Whether keeping the plans gains more than the guests will cost the supersteps.
     pub(super) fn pays(&self) -> bool {
         let has_relays = (2..self.routes.members()).contains(&self.routes.rows());
-        self.guests * MOST_GUESTS_SHARE <= self.owners.len()
-            && (!self.combines_guests || has_relays || self.routes.is_one_machine())
+        let share = if has_relays || self.routes.is_one_machine() {
+            MOST_GUESTS_SHARE
+        } else {
+            MOST_DIRECT_GUESTS_SHARE
+        };
+        self.guests * share <= self.owners.len()
     }
 
     /// Returns how many of the graph's partitions are guests.

@@ -44,6 +44,24 @@ fn plans_outlast_a_machine_and_are_made_afresh_once_guests_are_over_a_quarter() 
 }
 
 #[test]
+fn without_relays_plans_outlast_one_machine_of_eight_and_are_made_afresh_once_guests_are_over_a_seventh() {
+    side_by_side([CHECKSUM, PAGERANK], |program| {
+        let mut rig = NetworkRig::start(Folder, 0);
+        (0..8).for_each(|nth| rig.launch_with(&format!("w{nth}"), &format!("--machine m{nth}")));
+        rig.await_workers(8);
+        let mut job = rig.submit("job", program, [2, 8], OFTEN);
+        job.advance_past_checkpoint(10);
+        rig.lose_with_disks(&["w3"]);
+        advance_until_running_on(&job, 7);
+        let after_one = times_kept(&rig);
+        assert!(after_one > 0);
+        rig.kill("w6", Target::Both);
+        job.finish();
+        assert_eq!(times_kept(&rig), after_one);
+    });
+}
+
+#[test]
 fn plans_outlast_two_workers_that_are_lost_one_after_the_other() {
     side_by_side([CHECKSUM, PAGERANK], |program| {
         let (mut rig, mut job) = start(program, "");
