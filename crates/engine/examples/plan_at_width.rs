@@ -72,7 +72,8 @@ fn main() {
             mesh.barrier().unwrap();
             clock.lap("keeping");
             let graph = OwnGraph { input_digest: 0, partitions: &own };
-            let succession = Succession::agree(mesh, kept.as_ref(), graph, &later_owners).unwrap().unwrap();
+            let succession =
+                Succession::agree(mesh, kept.as_ref(), graph, &later_owners, None).unwrap().unwrap();
             let plan = Plan::succeed(mesh, (&succession, kept), partitioning.clone(), own, true, &room);
             clock.lap("after a loss");
             mesh.barrier().unwrap();

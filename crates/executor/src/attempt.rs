@@ -363,7 +363,12 @@ impl Executor {
                 let lumps_sinks_for = if may_lump { self.program_info.lumps_sinks_until } else { 0 };
                 // The order of the sums in a kept plan depends on which members were lost.
                 let may_last = !self.job.spec.repeatable && !self.program_info.changes_graph;
-                Purpose::Supersteps { by_mirror: self.combine && !settles, lumps_sinks_for, may_last }
+                Purpose::Supersteps {
+                    by_mirror: self.combine && !settles,
+                    lumps_sinks_for,
+                    may_last,
+                    count: self.program_info.supersteps,
+                }
             }
         };
         let by_kept = self.router.as_ref().map(|it| it.plan_by_kept(assignment, &self.budget, survey));

@@ -11,11 +11,20 @@ use crate::save::Segments;
 /// What a plan is for.
 pub enum Purpose<'a> {
     /// See [`Plan::agree_for`]. A plan by mirror that `may_last` can be [kept](KeptPlan) for later attempts.
-    Supersteps { by_mirror: bool, lumps_sinks_for: u64, may_last: bool },
+    /// The `count` is that of the whole job, if the program declares it.
+    Supersteps { by_mirror: bool, lumps_sinks_for: u64, may_last: bool, count: Option<u64> },
     /// The vertices come from this final checkpoint, so the member may lack any of its partitions.
     Writing(&'a Segments, &'a ResumeFrom),
     /// See [`Plan::agree_on_listed`].
     Contracting,
+}
+
+impl Purpose<'_> {
+    fn supersteps_left(&self, assignment: &Assignment) -> Option<u64> {
+        let Purpose::Supersteps { count, .. } = *self else { return Some(0) };
+        let done = assignment.plan.resume_from.as_ref().map_or(0, |from| from.checkpoint.superstep);
+        count.map(|count| count.saturating_sub(done))
+    }
 }
 
 /// All members call this together, with the partitions that they have acquired. This takes the `kept` plan,
@@ -48,6 +57,7 @@ pub fn agree(
             kept.as_ref(),
             OwnGraph { input_digest, partitions: &partitions },
             &owners,
+            purpose.supersteps_left(assignment),
         )?,
         (false, false) => check_same_input().map(|()| None)?,
     };
@@ -180,7 +190,7 @@ mod tests {
                 &budget,
                 &survey,
                 own,
-                Purpose::Supersteps { by_mirror: false, lumps_sinks_for: 0, may_last: false },
+                Purpose::Supersteps { by_mirror: false, lumps_sinks_for: 0, may_last: false, count: None },
                 &mut None,
             );
             // Its links must stay up until the other member has its answer too.

@@ -26,7 +26,7 @@ use super::outline::{self, Placement};
 use super::shard::Finding;
 use super::shedding::Shedding;
 use super::sinks::Found;
-use super::succession::{Heritage, Offer, OwnGraph, UNCOMBINED_GUESTS_SHARE};
+use super::succession::{Heritage, Offer, OwnGraph, uncombined_share};
 use super::threads::threads_for;
 use super::{count_mirrors, hub_degrees, new_shards};
 use crate::dense::receive_map::{MirrorLists, ReceiveMaps};
@@ -197,9 +197,10 @@ impl Succession {
         kept: Option<&KeptPlan>,
         graph: OwnGraph,
         owners: &[Rank],
+        supersteps_left: Option<u64>,
     ) -> Result<Option<Succession>> {
         let kept = kept.filter(|kept| graph.partitions.len() <= 2 * kept.shards.len());
-        let succession = Succession::propose(mesh, kept, graph, owners, UNCOMBINED_GUESTS_SHARE)?;
+        let succession = Succession::propose(mesh, kept, graph, owners, uncombined_share(supersteps_left))?;
         Ok(succession.filter(Succession::pays))
     }
 

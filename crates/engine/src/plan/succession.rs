@@ -22,9 +22,16 @@ const MOST_GUESTS_SHARE: usize = 4;
 /// Without relays, an adopter sends two values to each vertex that both of its tapes reach. At an eighth of a web graph that adds 8% to
 /// the bytes between machines, and at a quarter 20%, which soon costs more than a fresh plan.
 const MOST_DIRECT_GUESTS_SHARE: usize = 7;
-/// Guests that are not combined with their row add about twice their share of the graph to the bytes of each superstep. Up to one
-/// part in this many, relays pass them on unread. `journal/guests.md` has the measurements.
-pub(super) const UNCOMBINED_GUESTS_SHARE: usize = 64;
+/// Whatever is left of a job, relays combine the guests once those are over one part in the first of these, and never below the second.
+const UNCOMBINED_SHARES: [u64; 2] = [16, 64];
+
+/// Returns `n` such that relays had better pass the guests' batches on unread while guests are up to one part in `n`. That adds about
+/// twice their share to the bytes of each superstep, whereas combining them costs the plan about as much as one superstep.
+/// `journal/guests.md` has the measurements.
+pub(super) fn uncombined_share(supersteps_left: Option<u64>) -> usize {
+    let [least, most] = UNCOMBINED_SHARES;
+    supersteps_left.map_or(most, |left| left.saturating_mul(2).clamp(least, most)) as usize
+}
 
 /// What a member says of its kept plan.
 #[derive(Serialize, Deserialize)]
@@ -50,6 +57,7 @@ pub(super) struct Heritage {
 struct Note {
     by_attempt: BTreeMap<(Attempt, CoordinatorId), (Heritage, Vec<Offer>)>,
     holdings: Holdings,
+    uncombined_share: usize,
 }
 
 impl Note {
@@ -57,7 +65,11 @@ impl Note {
         for (attempt, (heritage, offers)) in other.by_attempt {
             self.by_attempt.entry(attempt).or_insert((heritage, Vec::new())).1.extend(offers);
         }
-        Note { holdings: self.holdings.merge(other.holdings), ..self }
+        Note {
+            holdings: self.holdings.merge(other.holdings),
+            uncombined_share: self.uncombined_share.max(other.uncombined_share),
+            ..self
+        }
     }
 }
 
@@ -92,7 +104,7 @@ pub struct Succession {
 
 impl Succession {
     /// The plans of the attempt that most members have are kept. This fails unless all members have parts of the same graph.
-    /// Relays combine the guests' mirrors if guests are over one part in `uncombined_share` of the partitions.
+    /// Relays combine the guests' mirrors if guests are over one part in any member's `uncombined_share` of the partitions.
     pub(super) fn gather(
         mesh: &Mesh,
         kept: Option<(&Lineage, Heritage, Offer)>,
@@ -107,6 +119,7 @@ impl Succession {
                 .into_iter()
                 .collect(),
             holdings: Holdings::of(input_digest, partitions.iter().map(|(_, it)| &**it)),
+            uncombined_share,
         };
         let all = mesh.all_reduce(own, Note::merge)?;
         let built_edges = all.holdings.check()?;
@@ -122,7 +135,7 @@ impl Succession {
         let stays = |(id, owner): (u32, &Rank)| {
             old_ranks[owner.index()].is_some() && !guests.contains(&PartitionId(id))
         };
-        let combines_guests = guests.len() * uncombined_share > owners.len();
+        let combines_guests = guests.len().saturating_mul(all.uncombined_share) > owners.len();
         let with_same_rows = old.filter(|old| has_same_rows(&old.routes, routes, &old_ranks));
         Ok(Some(Succession {
             routes: routes.clone(),

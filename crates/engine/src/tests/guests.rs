@@ -55,6 +55,8 @@ struct Job {
     most_rows: u32,
     /// Plans are kept whether or not that pays, unless this is `None`.
     uncombined_share: Option<usize>,
+    /// This is what the members are told then.
+    supersteps_left: Option<u64>,
     outcome: Outcome,
     scratch: tempfile::TempDir,
 }
@@ -98,6 +100,7 @@ impl Job {
             attempt: Attempt(0),
             most_rows: u32::MAX,
             uncombined_share: Some(1),
+            supersteps_left: None,
             outcome: Outcome::default(),
             scratch,
         }
@@ -237,7 +240,7 @@ impl Job {
         let graph = OwnGraph { input_digest: 0, partitions: &own };
         let succession = match self.uncombined_share {
             Some(share) => Succession::propose(mesh, kept.as_ref(), graph, owners, share)?,
-            None => Succession::agree(mesh, kept.as_ref(), graph, owners)?,
+            None => Succession::agree(mesh, kept.as_ref(), graph, owners, self.supersteps_left)?,
         };
         let (were_kept, newcomers) =
             (succession.is_some(), succession.as_ref().map_or(0, Succession::newcomers));
@@ -408,6 +411,22 @@ fn relays_that_combine_guests_have_just_the_mirrors_of_a_fresh_plan() {
     }
 }
 
+#[test]
+fn relays_combine_a_few_guests_only_if_enough_supersteps_are_left() {
+    let (values, _) = serial::run(program::<Checksum>(&[("iterations", "12")]), &graphs()[1]);
+    let relayed_mirrors = |supersteps_left| {
+        let mut job = Job { uncombined_share: None, supersteps_left, ..checksum_job() };
+        job.run(2);
+        job.owners[0] = 7;
+        let planning = job.run(u64::MAX);
+        assert!(planning.were_kept && job.outcome.values == values);
+        planning.relayed_mirrors
+    };
+    // One partition of 48 is a guest.
+    let [none, few, many, unknown] = [Some(0), Some(24), Some(25), None].map(relayed_mirrors);
+    assert!(none == few && few < many && many == unknown, "{none}, {few}, {many}, {unknown}");
+}
+
 /// A replay counts on this, since some sinks may have read their lumps already.
 #[test]
 fn a_guest_without_sinks_sends_its_lump_where_it_did_before_the_loss() {
@@ -497,7 +516,8 @@ fn members_whose_graphs_are_from_different_readings_of_the_input_keep_no_plan() 
         for (mesh, input_digest) in meshes.iter().zip([7, 8]) {
             scope.spawn(move || {
                 let error =
-                    Succession::agree(mesh, None, OwnGraph { input_digest, partitions: &[] }, &[]).err();
+                    Succession::agree(mesh, None, OwnGraph { input_digest, partitions: &[] }, &[], None)
+                        .err();
                 assert_eq!(format!("{error:?}"), format!("{:?}", Some(Error::input_changed())));
             });
         }
