@@ -67,6 +67,8 @@ pub struct Executor {
     replay_log: Arc<ReplayLog>,
     /// Whether that had anything to replay when this attempt began.
     had_log: bool,
+    /// Whether the members have built all of the graph in this attempt.
+    has_built_all: bool,
     /// Whether any of its plans was for several machines.
     has_spanned_machines: bool,
     /// It is there if the program searches from many sources.
@@ -117,6 +119,7 @@ impl Executor {
             router: program_info.routes.as_ref().map(|_| Router::new(&job.spec, lent)).transpose()?,
             replay_log: ReplayLog::new(budget.pager),
             had_log: false,
+            has_built_all: false,
             has_spanned_machines: false,
             missing_seeds: None,
             failure: None,
@@ -248,6 +251,8 @@ impl Executor {
                 Ok(Event::Concluded(outcome))
             }
             Task::Build(ref inventories) => {
+                let count: usize = inventories.iter().map(|it| it.missing.len()).sum();
+                self.has_built_all = count == assignment.plan.owners.len();
                 let missing = &inventories[assignment.mesh.rank().index()].missing;
                 self.kept_plan = self.kept_plan.take().and_then(|it| it.without(|id| missing.contains(&id)));
                 // Loading plans with all the memory that there is.
@@ -273,6 +278,7 @@ impl Executor {
         if let Some(footprint) = assignment.footprint() {
             self.holdings.allow_memory(self.budget.room_for_replicas_after(assignment, footprint).copy_bytes);
         }
+        self.has_built_all = false;
         self.loader.links = Links::default();
         self.budget.begin_attempt();
         self.had_log = self.replay_log.reaches(assignment.plan.resumed_from());
@@ -368,6 +374,7 @@ impl Executor {
                     lumps_sinks_for,
                     may_last,
                     count: self.program_info.supersteps,
+                    has_built_all: self.has_built_all,
                 }
             }
         };

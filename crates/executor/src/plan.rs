@@ -10,9 +10,17 @@ use crate::save::Segments;
 
 /// What a plan is for.
 pub enum Purpose<'a> {
-    /// See [`Plan::agree_for`]. A plan by mirror that `may_last` can be [kept](KeptPlan) for later attempts.
-    /// The `count` is that of the whole job, if the program declares it.
-    Supersteps { by_mirror: bool, lumps_sinks_for: u64, may_last: bool, count: Option<u64> },
+    /// See [`Plan::agree_for`].
+    Supersteps {
+        by_mirror: bool,
+        lumps_sinks_for: u64,
+        /// A plan by mirror can then be [kept](KeptPlan) for later attempts.
+        may_last: bool,
+        /// The whole job has so many supersteps, if the program declares that.
+        count: Option<u64>,
+        /// Whether the members have built all partitions in this attempt.
+        has_built_all: bool,
+    },
     /// The vertices come from this final checkpoint, so the member may lack any of its partitions.
     Writing(&'a Segments, &'a ResumeFrom),
     /// See [`Plan::agree_on_listed`].
@@ -22,7 +30,7 @@ pub enum Purpose<'a> {
 impl Purpose<'_> {
     fn supersteps_left(&self, assignment: &Assignment) -> Option<u64> {
         let Purpose::Supersteps { count, .. } = *self else { return Some(0) };
-        let done = assignment.plan.resume_from.as_ref().map_or(0, |from| from.checkpoint.superstep);
+        let done = assignment.plan.resumed_from().map_or(0, |checkpoint| checkpoint.superstep);
         count.map(|count| count.saturating_sub(done))
     }
 }
@@ -48,9 +56,10 @@ pub fn agree(
     let may_last = matches!(purpose, Purpose::Supersteps { by_mirror: true, may_last: true, .. });
     *kept = kept.take().and_then(|kept| kept.fitted_to(&partitions));
     let holds_edges = matches!(purpose, Purpose::Supersteps { .. });
-    let is_first = mesh.attempt() <= Attempt(1);
-    let succession = match (is_first, may_last) {
-        // The check comes later then, so that a member can write its tape while others still build.
+    let is_all_new =
+        mesh.attempt() <= Attempt(1) || matches!(purpose, Purpose::Supersteps { has_built_all: true, .. });
+    let succession = match (is_all_new, may_last) {
+        // Nobody has a plan to offer, and the check can come later. So a member writes its tape while others still build.
         (true, _) => None,
         (false, true) => Succession::agree(
             mesh,
@@ -99,7 +108,7 @@ pub fn agree(
     }?;
     if holds_edges {
         check_edges(survey, &plan)?;
-    } else if is_first {
+    } else if is_all_new {
         check_same_input()?;
     }
     plan.signedness = survey.ids.signedness();
@@ -142,21 +151,29 @@ mod tests {
     use lockstep_formats::IdsSeen;
     use lockstep_graph::{Alone, Chunk};
     use lockstep_net::Mesh;
-    use lockstep_protocol::{Exchange, PartitionId, Rank, Resources};
+    use lockstep_protocol::{PartitionId, Rank, Resources};
 
     use super::*;
     use crate::member::fixture;
 
+    /// Each has an attempt, and whether it has built all partitions. The checks come at different times in them.
+    const OCCASIONS: [(u32, bool); 3] = [(1, true), (2, true), (2, false)];
+
     /// Two members plan with partitions that fit together, and with these digests of what they were built from. They hold
     /// 100 edges, of so many that were `read`.
-    fn plan_with(digests: [u64; 2], read: u64) -> Vec<Result<u64, String>> {
+    fn plan_with(
+        digests: [u64; 2],
+        read: u64,
+        (attempt, has_built_all): (u32, bool),
+    ) -> Vec<Result<u64, String>> {
         let ring =
             Chunk { sources: (0..100).collect(), targets: (1..100).chain([0]).collect(), ..Chunk::default() };
         let partitioning = Arc::new(Alone::cut(&ring, 1, 2, false));
         let pager = lockstep_engine::Pager::new(Default::default());
         let paged = |partition| Arc::new(PagedPartition::new(partition, &partitioning, &pager).unwrap());
         let partitions = Vec::from_iter(Alone::build(&ring, &partitioning).into_iter().map(paged));
-        let meshes = Mesh::on_loopback(2, Exchange::Direct, Duration::from_secs(60)).unwrap();
+        let meshes =
+            Mesh::on_loopback_as([0, 0].into(), 1, Attempt(attempt), Duration::from_secs(60)).unwrap();
         let resources = Resources {
             local_address: String::new(),
             worker: String::new(),
@@ -190,7 +207,13 @@ mod tests {
                 &budget,
                 &survey,
                 own,
-                Purpose::Supersteps { by_mirror: false, lumps_sinks_for: 0, may_last: false, count: None },
+                Purpose::Supersteps {
+                    by_mirror: false,
+                    lumps_sinks_for: 0,
+                    may_last: false,
+                    count: None,
+                    has_built_all,
+                },
                 &mut None,
             );
             // Its links must stay up until the other member has its answer too.
@@ -205,15 +228,23 @@ mod tests {
 
     #[test]
     fn a_member_whose_partitions_are_from_another_reading_of_the_input_fails_the_job() {
-        assert_eq!(plan_with([7, 7], 100), [Ok(100), Ok(100)]);
-        assert_eq!(plan_with([7, 8], 100), [(); 2].map(|()| Err(format!("{:?}", Error::input_changed()))));
+        for occasion in OCCASIONS {
+            assert_eq!(plan_with([7, 7], 100, occasion), [Ok(100), Ok(100)]);
+            assert_eq!(
+                plan_with([7, 8], 100, occasion),
+                [(); 2].map(|()| Err(format!("{:?}", Error::input_changed())))
+            );
+        }
     }
 
     #[test]
     fn all_members_refuse_partitions_with_an_edge_more_or_less_than_was_read() {
-        for read in [99, 101] {
+        for (read, occasion) in [99, 101].into_iter().flat_map(|read| OCCASIONS.map(|it| (read, it))) {
             let why = format!("{read} edges were read, but the partitions were built of 100");
-            assert_eq!(plan_with([7, 7], read), [(); 2].map(|()| Err(format!("WrongGraph({why:?})"))));
+            assert_eq!(
+                plan_with([7, 7], read, occasion),
+                [(); 2].map(|()| Err(format!("WrongGraph({why:?})")))
+            );
         }
     }
 }

@@ -75,8 +75,13 @@ impl Preparer {
     fn plan(&self, assignment: &Assignment, partitions: Partitions) -> Result<(Plan, Room)> {
         assignment.begin(Activity::Plan);
         let (budget, copies) = (self.loader.budget(), self.loader.copies_of_edge());
-        let purpose =
-            plan::Purpose::Supersteps { by_mirror: false, lumps_sinks_for: 0, may_last: false, count: None };
+        let purpose = plan::Purpose::Supersteps {
+            by_mirror: false,
+            lumps_sinks_for: 0,
+            may_last: false,
+            count: None,
+            has_built_all: false,
+        };
         let plan = plan::agree(assignment, &budget, self.loader.survey(), partitions, purpose, &mut None)?;
         let room = budget.admit_planned(assignment, self.loader.survey(), &plan, Compression::NONE)?;
         assignment.report(|progress| {
