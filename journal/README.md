@@ -38,6 +38,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [loading-pipeline](loading-pipeline.md): Each edge is coded once, while the input is read, so a sorted input is hardly shuffled. Building still waits for the cuts.
 - [unordered-input](unordered-input.md): Edges are sorted by source in large batches, and cross the network as gaps and distances.
 - [planning](planning.md): Lists of slots are coded as Elias-Fano.
+- [planning-at-width](planning-at-width.md): A plan has three rounds and one loop that divides its lanes, and overlaps the build after a loss too.
 - [prepared-graphs](prepared-graphs.md): A prepared graph is the partitions as they are, and a plain copy of the edges for jobs that need another layout.
 - [output-format](output-format.md): Parts are Parquet with delta-coded ids, and no compression.
 - [late-copies](late-copies.md): A copy into an output is an upload that can be recalled, or keeps the next job out until it is answered.

@@ -65,6 +65,7 @@ These are from `bench/machines/emulate --steps one`: PageRank of 267 million edg
 
 ## Next steps
 
+The limits for [combining guests](planning-at-width.md#after-a-loss) and for [a direct exchange](bugs/plans-are-not-kept-with-one-worker-a-machine.md) have since changed.
 Points 2 to 4 [have since been built](moves-as-guests.md), which replaces the rules above for many guests and for planning afresh.
 
 1. **Measure on separate machines.** The emulation's handshakes cost next to nothing, and it cannot show what 800 workers gain.

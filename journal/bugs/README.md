@@ -20,7 +20,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The region in the body of a rejection is not followed](region-in-the-body-of-a-rejection-is-not-followed.md)
 - [A refused checkpoint is reported as memory](refused-checkpoint-is-reported-as-memory.md)
 - [A `prepare` with little scratch space fails after a loss](prepare-with-little-scratch-fails-after-a-loss.md)
-- [Survivors do not keep their plans with one worker on each machine](plans-are-not-kept-with-one-worker-a-machine.md)
 - [An open job on a prepared graph of binary ids cannot be repeated](open-job-on-binary-ids-cannot-be-repeated.md)
 - [One small worker fails a job of pairs that the others can hold](one-small-worker-fails-a-job-that-the-others-can-hold.md)
 - [One lost reply from Azure fails `generate` and a call with a large table](one-lost-reply-fails-a-large-table-and-generate.md)
@@ -585,6 +584,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [Fragments on a worker whose link has healed were counted, but not used](fragments-on-a-healed-worker-are-counted-but-not-used.md)
 - [A pause for memory used up the wait for a checkpoint](a-pause-for-memory-uses-up-the-wait-for-a-checkpoint.md)
 - [A kept plan sent a guest's lump to another sink, which broke a replay](a-kept-plan-sends-a-lump-to-another-sink.md)
+- [Survivors did not keep their plans with one worker on each machine](plans-are-not-kept-with-one-worker-a-machine.md)
 - [A recovery dropped the log that it needed](a-recovery-drops-the-log-that-it-needs.md)
 
 ## Security
