@@ -74,6 +74,12 @@ impl InputFile {
         Ok(range.end - range.start)
     }
 
+    /// Announces that the file's end is read first, and then the rest.
+    pub(crate) fn hold_last_block(&self) -> Result<()> {
+        let fetch = |range, into: &mut _| self.fetch(range, into, || thread::sleep(LOOK_INTERVAL));
+        self.read_ahead.hold_last_block(self.object.bytes, fetch)
+    }
+
     fn fetch(&self, range: Range<u64>, into: &mut Vec<u8>, mut pause: impl FnMut()) -> Result<()> {
         let mut looks_left = if self.store.is_local() { MORE_LOOKS } else { 0 };
         while let Err(error) = self.store.read_range(&self.object, range.clone(), into) {

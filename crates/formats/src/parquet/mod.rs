@@ -66,6 +66,7 @@ impl Footer {
     }
 
     pub(crate) fn read(file: &InputFile, first_bytes: Vec<u8>) -> Result<Footer> {
+        file.hold_last_block()?;
         let first_bytes = Bytes::from(first_bytes);
         let window = Window::new(file.clone(), first_bytes.clone());
         let top = window.ending_at(file.object.bytes);
