@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Attempt, Findings, InputFault, PartitionId, Rank, SavedFile, Series, Summary, Timing, Why};
 
+/// A member's [`Progress::loaded_fraction`] reaches this when it has read its own splits, and before it waits for any peer.
+pub const READ_FRACTION: f64 = 0.35;
+
 /// All that an executor knows of its current attempt. It is sent at once when anything changes that
 /// the coordinator acts on, and otherwise ten times a second, as the executor's sign of life.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use lockstep_protocol::JobState::Loading;
-use lockstep_protocol::{Activity, EventKind, Footprint, JobSpec, LinkUse, Rank, Reply, Request, Transit};
+use lockstep_protocol::{
+    Activity, EventKind, Footprint, JobSpec, LinkUse, READ_FRACTION, Rank, Reply, Request, Transit,
+};
 
 use crate::world::*;
 
@@ -153,6 +155,21 @@ fn a_wide_jobs_wait_for_its_last_reader_does_not_count_against_new_shares() {
     (micros[Activity::Read as usize], micros[Activity::ReadSaved as usize]) = (1_000_000, 8_000_000);
     job.run(2 * SECOND);
     assert_eq!((counts(&mut job), job.share(3)), ((1, 1), 0));
+}
+
+#[test]
+fn a_slow_machine_leaves_once_most_have_read_although_none_can_begin_the_survey() {
+    let mut job = loading(40, spec("out", 40));
+    job.read_time = 30 * SECOND;
+    job.slownesses.insert(3, 3.0);
+    let mut finish_reading = |workers: std::ops::Range<usize>| {
+        job.run(5 * SECOND);
+        workers.for_each(|worker| job.world.executor(worker).progress.loaded_fraction = READ_FRACTION);
+        job.run(SECOND);
+        (counts(&mut job), job.share(3))
+    };
+    assert_eq!(finish_reading(20..40), ((1, 0), 16));
+    assert_eq!(finish_reading(19..20), ((1, 1), 0));
 }
 
 /// Plays the main job on machines of eight workers, and returns the seconds of its supersteps and its moves. The median machine is

@@ -2,13 +2,15 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use lockstep_protocol::READ_FRACTION;
+
 use crate::member::Assignment;
 
-pub const READING: (f64, f64) = (0.0, 0.35);
-pub const FINDING_REGIONS: (f64, f64) = (0.35, 0.55);
-pub const FINDING_COMMUNITIES: (f64, f64) = (0.35, 0.7);
-pub const SHUFFLING: (f64, f64) = (0.35, 0.6);
-const SHUFFLING_COMMUNITIES: (f64, f64) = (0.35, 0.8);
+pub const READING: (f64, f64) = (0.0, READ_FRACTION);
+pub const FINDING_REGIONS: (f64, f64) = (READ_FRACTION, 0.55);
+pub const FINDING_COMMUNITIES: (f64, f64) = (READ_FRACTION, 0.7);
+pub const SHUFFLING: (f64, f64) = (READ_FRACTION, 0.6);
+const SHUFFLING_COMMUNITIES: (f64, f64) = (READ_FRACTION, 0.8);
 pub const BUILDING: (f64, f64) = (0.6, 0.9);
 /// Of a prepared graph, in place of all those.
 pub const READING_PARTITIONS: (f64, f64) = (0.0, 0.6);
@@ -40,7 +42,7 @@ impl<'a> ProgressRange<'a> {
     pub fn advance(&self, steps: usize) {
         let ((from, to), done) = (self.fractions, self.done.fetch_add(steps, Ordering::Relaxed) + steps);
         self.assignment.report(|progress| {
-            progress.loaded_fraction = from + (to - from) * done.min(self.steps) as f64 / self.steps as f64
+            progress.loaded_fraction = from + (to - from) * (done.min(self.steps) as f64 / self.steps as f64)
         });
     }
 

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use lockstep_protocol::{Activity, Footprint, Phases, Progress, WorkerInfo};
+use lockstep_protocol::{Activity, Footprint, Phases, Progress, READ_FRACTION, WorkerInfo};
 
 use super::change::{Change, with_all, without_stragglers};
 use super::payoff::{LEAST_GAIN_FOR_UNEVEN_SHARES, reading_seconds};
@@ -43,7 +43,11 @@ const AMPLE_BYTES_AN_EDGE: u64 = 32;
 /// figures when that is so or all have read, unless it `has_explained` them.
 pub(super) fn reshare(placer: &Placer, has_explained: &mut bool) -> Option<Change> {
     let Placer { record, attempt, .. } = *placer;
-    let has_read = |progress: &&Progress| progress.own.timing.activity_micros[Activity::Survey as usize] > 0;
+    // The survey begins only when the last member has read, but it alone shows that a member had nothing to read.
+    let has_read = |progress: &&Progress| {
+        progress.loaded_fraction >= READ_FRACTION
+            || progress.own.timing.activity_micros[Activity::Survey as usize] > 0
+    };
     let readers_done = attempt.progresses().filter(has_read).count();
     if record.spec.repeatable
         || record.tally.loaded
