@@ -80,4 +80,33 @@ pq.write_table(wide, 'wide', row_group_size=50_000, **plain)",
         let bytes = proxy.bytes_carried(Direction::FromTarget) - before;
         assert!(bytes <= 16 * rows + (128 << 10), "{name}: {bytes} bytes");
     }
+
+    // Each of these has two blocks. Only the first, of which nothing is known, needs a request for its footer.
+    folder.python(
+        "table = pa.table({'src': range(700_000), 'dst': range(1, 700_001)})
+pq.write_table(table, 'even', row_group_size=20_000, compression='none', use_dictionary=False)",
+    );
+    let mut even = std::fs::read(folder.input("even").edges).unwrap();
+    (0..3).for_each(|nth| _ = store.put(&format!("even/{nth}.parquet"), even.clone().into()).unwrap());
+    let input = InputSpec { edges: format!("{bucket}/even"), ..InputSpec::default() };
+    let read = |listing: &Listing, splits: std::ops::Range<usize>| {
+        let (reader, before) = (Reader::new(listing, &input, Weights::Any).unwrap(), proxy.requests().len());
+        let graph = read_splits(&reader, &listing.splits(9)[splits]);
+        graph.map(|graph| (graph.edges, proxy.requests().len() - before))
+    };
+    let listing = Listing::list(&input).unwrap();
+    let (edges, requests) = read(&listing, 0..9).unwrap();
+    assert!(edges.into_iter().eq((0..3).flat_map(|_| 0..700_000).map(|row| (row, row + 1, 1.0))));
+    assert_eq!((requests, read(&listing, 4..5).unwrap().1), (1 + 3 * 2, 2));
+
+    // A sound footer does not excuse a damaged start, even if a later split has opened the file.
+    even[0] = b'X';
+    store.put("even/1.parquet", even.into()).unwrap();
+    let refusal = Listing::list(&input).and_then(|listing| {
+        let (reader, splits) = (Reader::new(&listing, &input, Weights::Any)?, listing.splits(9));
+        read_splits(&reader, &[splits[4].clone(), splits[3].clone()])
+    });
+    assert!(
+        refusal.unwrap_err().to_string().contains("1.parquet is truncated, damaged or not a Parquet file")
+    );
 }

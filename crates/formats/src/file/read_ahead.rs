@@ -42,7 +42,11 @@ impl ReadAhead {
     ) -> Result<()> {
         let start = file_bytes.saturating_sub(1) / BUCKET_READ_BYTES * BUCKET_READ_BYTES;
         let last = &mut *self.last.lock();
-        if self.end < file_bytes || start == 0 || !last.is_empty() {
+        let (held_start, held) = &*self.held.lock();
+        if self.end < file_bytes
+            || !last.is_empty()
+            || held_start + held.len() as u64 > start && !held.is_empty()
+        {
             return Ok(());
         }
         last.reserve_exact((file_bytes - start) as usize);

@@ -87,6 +87,10 @@ impl Footer {
         Ok(Footer { metadata, first_bytes })
     }
 
+    pub(crate) fn lacks_first_bytes(&self) -> bool {
+        self.first_bytes.is_empty()
+    }
+
     pub(crate) fn is_by_pyarrow(&self) -> bool {
         self.metadata.file_metadata().created_by().is_some_and(|writer| writer.starts_with("parquet-cpp"))
     }

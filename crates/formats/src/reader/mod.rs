@@ -372,6 +372,7 @@ impl Reader {
         };
         is_read_through.store(goes_through, Ordering::Relaxed);
         file.read_ahead = ahead_if(goes_through);
+        let opened = if split.piece == 0 { opened.with_start_checked(&file)? } else { opened };
         let (encoding, format, first_bytes) = match &*opened {
             Opened::Parquet(footer) => {
                 let parquet = Parquet { file: &file, footer, request, strings };

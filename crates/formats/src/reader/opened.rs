@@ -6,11 +6,11 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 
 use super::columns::Request;
-use crate::Result;
 use crate::file::encoding::Encoding;
 use crate::file::{GLANCE_BYTES, InputFile, damaged};
 use crate::parquet::Footer;
 use crate::recognise::Format;
+use crate::{Error, Result};
 
 /// Splits are read a few files at a time, and a footer can take megabytes.
 const REMEMBERED_FILES: usize = 8;
@@ -32,6 +32,31 @@ impl Opened {
             format: Format::Rows,
             first_bytes: read_start(file, is_whole)?,
         })
+    }
+
+    /// As [`Self::for_request`], for a file of several splits. In a bucket, one that is named as Parquet is opened by its footer,
+    /// which saves a request. The reader of its first split must then [check its start](Self::with_start_checked).
+    fn for_splits(request: &Request, file: &InputFile) -> Result<Opened> {
+        if file.reads_ahead()
+            && !request.is_output()
+            && Encoding::from_name(&file.object.path) == Encoding::Parquet
+        {
+            match Footer::read(file, Vec::new()) {
+                // Its start may show that it is something else.
+                Err(Error::BadInput(_)) => {}
+                footer => return Ok(Opened::Parquet(Box::new(footer?))),
+            }
+        }
+        Opened::for_request(request, file, false)
+    }
+
+    /// Returns the file as it is by its first bytes, if nobody has looked at those yet.
+    pub(crate) fn with_start_checked(self: Arc<Self>, file: &InputFile) -> Result<Arc<Opened>> {
+        let is_unchecked = matches!(&*self, Opened::Parquet(footer) if footer.lacks_first_bytes());
+        if is_unchecked && Encoding::from_first_bytes(&read_start(file, false)?) != Encoding::Parquet {
+            return Opened::read(file, false).map(Arc::new);
+        }
+        Ok(self)
     }
 
     /// `is_whole` says that one split has all of the file, which then takes one read if it is small.
@@ -86,7 +111,7 @@ type Slot = OnceLock<Result<Arc<Opened>>>;
 impl RecentFiles {
     pub(crate) fn open(&self, request: &Request, number: usize, file: &InputFile) -> Result<Arc<Opened>> {
         let slot = self.slot(number);
-        slot.get_or_init(|| Opened::for_request(request, file, false).map(Arc::new)).clone()
+        slot.get_or_init(|| Opened::for_splits(request, file).map(Arc::new)).clone()
     }
 
     fn slot(&self, number: usize) -> Arc<Slot> {
