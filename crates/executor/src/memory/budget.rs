@@ -10,6 +10,7 @@ use lockstep_program::{Edges, InEdges, Weights};
 use lockstep_protocol::{FailureReason, Footprint, JobSpec, Resources};
 use parking_lot::Mutex;
 
+use super::pool::POOL;
 use super::system::{
     ARENA_SLACK_BYTES, free_eagerly, never_keep_freed_memory, private_resident_bytes, resident_bytes,
     return_code_pages, trim_heap,
@@ -272,7 +273,8 @@ impl Budget {
     /// Resets the account at the start of an attempt. The last one's plan and state have been freed, and the next are much the same size, so
     /// the allocator keeps their pages if it can: returning them and faulting them in again takes as long as planning.
     pub fn begin_attempt(&self) {
-        self.return_freed_memory_unless_room_for(resident_bytes());
+        // Any thread can reuse what is idle in the pool.
+        self.return_freed_memory_unless_room_for(resident_bytes().saturating_sub(POOL.idle_bytes()));
     }
 
     /// Says whether the attempt that begins has a log to replay. The log is the first to give way, so the stages before the replay
@@ -314,8 +316,9 @@ impl Budget {
         (self.free_bytes() as usize / 2 / partition_bytes.max(1)).max(1)
     }
 
+    /// This includes the pool's idle pages.
     pub fn free_bytes(&self) -> u64 {
-        self.limit_bytes.saturating_sub(BASE_BYTES + resident_bytes())
+        self.limit_bytes.saturating_sub(BASE_BYTES + resident_bytes().saturating_sub(POOL.idle_bytes()))
     }
 
     /// Returns how much the sort of string ids could ask for just now.
@@ -385,9 +388,9 @@ impl Budget {
         bytes.clamp(LEAST_PAGE_BYTES, MOST_PAGE_BYTES) as usize
     }
 
-    /// Returns what the process holds now besides pages.
+    /// Returns what the process holds now besides pages, and besides what is idle in the pool.
     pub(super) fn unpaged_bytes(&self) -> u64 {
-        private_resident_bytes().saturating_sub(self.pager.held_bytes())
+        private_resident_bytes().saturating_sub(self.pager.held_bytes() + POOL.idle_bytes())
     }
 
     pub(super) fn fixed_bytes(&self) -> u64 {

@@ -13,6 +13,7 @@ use super::Budget;
 use super::admission::refuse;
 use super::budget::MIB;
 use super::need::CODE_SLACK_BYTES;
+use super::system::private_resident_bytes;
 use crate::member::Assignment;
 
 /// Measuring visits every value, so it is repeated only when the process has changed by one part in this many.
@@ -103,7 +104,8 @@ impl GrowingValues {
     }
 
     fn measure(&mut self, budget: &Budget, computation: &dyn Computation) {
-        let unpaged_bytes = budget.unpaged_bytes();
+        // Counting the pool's idle pages would take too long for every superstep.
+        let unpaged_bytes = private_resident_bytes().saturating_sub(budget.pager.held_bytes());
         if unpaged_bytes.abs_diff(self.unpaged_bytes) > unpaged_bytes / CHANGE_SHARE {
             (self.held_bytes, self.unpaged_bytes) = (computation.heap_bytes(), unpaged_bytes);
         }

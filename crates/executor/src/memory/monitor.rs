@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use lockstep_engine::Result;
 
-use super::budget::{Budget, MIB};
-use super::system::{free_eagerly, private_resident_bytes};
+use super::budget::{BASE_BYTES, Budget, MIB};
+use super::system::{free_eagerly, private_resident_bytes, resident_bytes};
 use crate::threads::unstarted;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -36,7 +36,9 @@ impl Budget {
     }
 
     fn is_near_limit(&self) -> bool {
-        self.free_bytes() < (self.limit_bytes / NEAR_SHARE_OF_LIMIT).min(self.threads * NEAR_BYTES_A_THREAD)
+        // The pool's idle pages count here, since small allocations cannot use them.
+        let free_bytes = self.limit_bytes.saturating_sub(BASE_BYTES + resident_bytes());
+        free_bytes < (self.limit_bytes / NEAR_SHARE_OF_LIMIT).min(self.threads * NEAR_BYTES_A_THREAD)
     }
 
     /// Takes and returns the least that the process has held since the heap was last trimmed.

@@ -105,6 +105,12 @@ impl Pool {
         }
     }
 
+    /// Returns how much of the process's resident memory is free in the pool. It asks the kernel, since an array may have been
+    /// freed with pages that it never touched.
+    pub fn idle_bytes(&self) -> u64 {
+        self.with(|state| Some(state.warm.iter().map(resident_bytes_in).sum::<usize>())).unwrap_or(0) as u64
+    }
+
     fn lock(&self) -> MutexGuard<'_, Option<State>> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -225,6 +231,22 @@ fn page_bytes() -> usize {
 
 fn pointer(address: usize) -> *mut u8 {
     with_exposed_provenance_mut(address)
+}
+
+/// This counts only whole pages, and allocates nothing.
+fn resident_bytes_in(range: Range<usize>) -> usize {
+    let (page_bytes, mut pages) = (page_bytes(), [0; 4096]);
+    let (first, end) = (range.start.div_ceil(page_bytes), range.end / page_bytes);
+    let steps = (first..end).step_by(pages.len());
+    let resident_pages = steps.map(|first| {
+        let count = pages.len().min(end - first);
+        // SAFETY: the call reads no memory, and writes a byte for each of so many pages.
+        let outcome = unsafe {
+            libc::mincore(pointer(first * page_bytes).cast(), count * page_bytes, pages.as_mut_ptr())
+        };
+        if outcome == 0 { pages[..count].iter().filter(|&&page| page & 1 == 1).count() } else { 0 }
+    });
+    resident_pages.sum::<usize>() * page_bytes
 }
 
 /// Makes a `range` read as zeros, and returns the pages within it to the system.

@@ -17,6 +17,10 @@ impl Ranges {
         self.bytes
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = Range<usize>> {
+        self.ends.iter().map(|(&start, &end)| start..end)
+    }
+
     /// Returns the shortest range that has at least so many `bytes`.
     pub fn best_fit(&self, bytes: usize) -> Option<Range<usize>> {
         self.by_length.range((bytes, 0)..).next().map(|&(length, start)| start..start + length)

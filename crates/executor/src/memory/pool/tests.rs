@@ -11,11 +11,7 @@ fn opened(most_bytes: usize) -> Pool {
 
 /// Asks the kernel, and not the pool's own accounts.
 fn resident_bytes(pool: &Pool) -> usize {
-    let (region, page_bytes) = (pool.region.get().unwrap(), page_bytes());
-    let mut pages = vec![0; region.len().div_ceil(page_bytes)];
-    // SAFETY: the region is mapped, and there is a byte for each of its pages.
-    assert_eq!(unsafe { libc::mincore(pointer(region.start).cast(), region.len(), pages.as_mut_ptr()) }, 0);
-    pages.iter().filter(|&&page| page & 1 == 1).count() * page_bytes
+    resident_bytes_in(pool.region.get().unwrap().clone())
 }
 
 /// An array that is filled with one byte, which it checks when it changes or goes.
@@ -126,6 +122,18 @@ fn arrays_of_any_size_get_the_pages_that_were_touched_ahead_or_freed() {
     let small = Vec::from_iter((0..400).map(|_| Array::new(&pool, 100_000, 8, 2)));
     assert!(small.iter().all(|array| pool.region.get().unwrap().contains(&array.start.addr())));
     assert_eq!(resident_bytes(&pool), 50 * MIB);
+}
+
+#[test]
+fn only_pages_that_are_both_free_and_resident_count_as_idle() {
+    lockstep_engine::decline_huge_pages();
+    let pool = opened(200 * MIB);
+    pool.touch_ahead(50 * MIB);
+    let untouched = Layout::from_size_align(100 * MIB, 8).unwrap();
+    // SAFETY: the size is not 0, and the array is freed as it was made.
+    unsafe { pool.dealloc(pool.alloc(untouched), untouched) };
+    let _in_use = Array::new(&pool, 10 * MIB, 8, 1);
+    assert_eq!(pool.idle_bytes() as usize, 40 * MIB - page_bytes());
 }
 
 #[test]
