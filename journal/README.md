@@ -34,6 +34,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [string-ids](string-ids.md): A string's number is its place in byte order, not a hash, so none collide and a site stays together.
 - [signed-ids](signed-ids.md): The engine holds ids modulo 2^64, and the survey decides their type from what all readers have met.
 - [loading](loading.md): Dense ids are numbered through a bitmap, and loading keeps the system's allocator, with pages of 4 MiB.
+- [fresh-pages](fresh-pages.md): Large arrays come from one pool of pages, which readers touch while they wait for the store.
 - [loading-at-width](loading-at-width.md): On 800 workers the load waited for links, one slow reader, rounds and page faults. A shuffle in waves outlasts a loss.
 - [loading-pipeline](loading-pipeline.md): Each edge is coded once, while the input is read, so a sorted input is hardly shuffled. Building still waits for the cuts.
 - [unordered-input](unordered-input.md): Edges are sorted by source in large batches, and cross the network as gaps and distances.

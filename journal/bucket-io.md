@@ -65,6 +65,18 @@ read ahead, but its requests end at such multiples too. With the server on two c
 The rest of the 40 s is **inferred**, and lies in that set-up. Each machine had written its share of the input to one node of the store, and later read the same share. So all survivors read the lost shares from one or two nodes, through
 other nodes' gateways, and the surplus then crossed the store's network too.
 
+## Footers without requests of their own
+
+On eight machines the links carried 1.11 times the input. A footer's request made the server move the file's last chunk once more, and a reader that began in the middle of a file first fetched its start, and so another chunk.
+Now a file that is read through has its last block fetched first, with the footer in it. A file that is named as Parquet is opened by its footer, and only the reader of its first split checks its start.
+
+| 1,081 MB in 80 files, at 100 ms | GETs before | After | Other bytes on the loopback, over the input | After |
+|---|--:|--:|--:|--:|
+| 4 workers | 270, 270 | 190, 190 | 1.12, 1.12 | 1.05, 1.05 |
+| 24 workers, which mostly read parts of files, as in a recovery | 465, 466 | 397, 414 | 1.83, 1.84 | 1.62, 1.66 |
+
+Four workers read in 2.7 and 2.5 s, against 2.9 and 3.0. The 24 were bound by their eight cores. Reading ahead to the exact end of a run that stops within a file would save about 2% more in a large load, and was not built.
+
 ## Restoring
 
 Opening a saved file and reading its header took four requests, one after another, and then came one for each piece.

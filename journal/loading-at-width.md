@@ -63,6 +63,6 @@ A graph that gets new ids is not sent in waves, since those may differ in the ne
 - **We took the list of files for a bottleneck,** since 800 workers fetch the same megabyte from one server. `4a6a2016` had each fetch a piece and gather the rest. The logs then showed that the fetch takes 0.3 s, so that was taken out.
 - **Huge pages do not help.** A fresh byte cost 2.1 to 2.3 ns in them, and 1.9 in small pages, because the host's fault is the dear one.
 - **Building still follows reading.** To overlap them, the cuts would have to come from the splits' places, as [before](loading-pipeline.md). That would now hide about 3 s on the median machine, and nothing on the slowest, whose cores are busy while it reads.
-- **Reading is bound by the links.** On 64 machines the median one received 260 to 297 MB/s for nine seconds, so more requests at once would not help. The cores are half idle then, and could touch the pages that the build and the plan will need. That is worth up to 1.5 s, and was not tried.
+- **Reading is bound by the links.** On 64 machines the median one received 260 to 297 MB/s for nine seconds, so more requests at once would not help. The cores are half idle then, and could touch the pages that the build and the plan will need. [They now do.](fresh-pages.md)
 - **Readers and owners can drift apart.** Splits are assigned by their bytes, and partitions are cut by their edges. On 64 machines, with 164 copies, each machine sent the next up to 295 MB, in two smooth humps along the input. A difference of 2% in the bytes of an edge explains that.
   One link carried only 20 to 70 MB/s of it, so the shuffle took 11 to 17 s instead of 0.5. Either the listing needs each file's rows, or the cuts should follow the bytes where that leaves them even.

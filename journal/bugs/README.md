@@ -792,6 +792,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [The weight of an edge that `--without` leaves out failed the job](a-weight-that-is-left-out-fails-the-job.md)
 - [A wait for a core passed for slowness, and sound workers left](a-wait-for-a-core-passes-for-slowness.md)
 - [A Delta table at `abfss://` was a bad line, and one that gained its weights was told to drop them](a-table-at-abfss-is-a-bad-line.md)
+- [A slow machine was moved only after it had held up all of the reading](shares-wait-for-the-last-reader.md)
 - [A slow machine stayed with one partition, and held every superstep up](a-slow-machine-stays-with-one-partition.md)
 - [A program with a slice could not be shipped from Python 3.14](a-slice-could-not-be-shipped.md)
 - [A mistyped `--pairs` was told to give a `--source`](a-mistyped-option-is-told-to-give-another.md)
