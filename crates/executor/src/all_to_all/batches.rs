@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lockstep_engine::{Error, PageBuffer, Result};
-use lockstep_graph::Packed;
 use lockstep_graph::bytes::{put_count, take_count};
+use lockstep_graph::{Packed, prefetch_past};
 
 use super::kept::{Kept, Paging};
 
@@ -13,6 +13,8 @@ const PAGE_BYTES: usize = 64 << 10;
 /// With one they are larger, since freeing each on scratch takes about a millisecond. They stay below the size from which the
 /// allocator maps fresh memory.
 const MOST_PAGED_BYTES: usize = 384 << 10;
+/// So much is prefetched beyond the batch that is being worked on.
+const BYTES_AHEAD: usize = 2 << 10;
 /// A smaller page is not worth a write of its own.
 const LEAST_PAGED_BYTES: usize = 8 << 10;
 
@@ -120,8 +122,14 @@ impl<const K: usize> RecordBatches<K> {
     ) -> Result<(), E> {
         let mut columns = [const { Vec::new() }; K];
         let mut read = |mut input: &[u8]| -> Result<(), E> {
+            let (page, mut prefetched) = (input, 0);
             while !input.is_empty() {
                 let label = unpack(&mut input, &mut columns).ok_or_else(Error::malformed_frame)?;
+                // Batches are too short for the processor to see that they follow each other.
+                let (next, end) =
+                    (page.len() - input.len(), page.len() - input.len().saturating_sub(BYTES_AHEAD));
+                (next.max(prefetched)..end).step_by(64).for_each(|line| prefetch_past(page, line));
+                prefetched = end;
                 take(label, &columns)?;
             }
             Ok(())

@@ -256,15 +256,9 @@ fn send_runs(
     seen: &mut Seen,
     waiting: &mut Waiting<impl FnMut(usize, &[&[u64]]) -> Result<()>>,
 ) -> Result<()> {
-    // The filter may be larger than the cache. Its misses overlap only in a loop that does not end with each run.
-    let link = |(&source, &target): (&u64, &u64)| {
-        select_unpredictable(
-            popular.may_include(target) | (target == source),
-            UNUSED,
-            fingerprints.of(target),
-        )
-    };
+    let link = |(&source, &target)| select_unpredictable(target == source, UNUSED, fingerprints.of(target));
     let mut links = Vec::from_iter(chunk.sources.iter().zip(&chunk.targets).map(link));
+    popular.strike_out(&chunk.targets, &mut links);
     for (name, run) in runs(chunk).filter(|&(name, _)| !popular.includes(name)) {
         let (links, mut count) = (&mut links[run], 0);
         for nth in 0..links.len() {

@@ -76,14 +76,13 @@ impl Popular {
         Ok((Popular { filter: Filter::new(names.iter().copied()), names }, sampled))
     }
 
-    /// A few other vertices pass this test too.
-    #[inline]
-    pub fn may_include(&self, name: u64) -> bool {
-        self.filter.may_hold(name)
+    /// See [`Filter::strike_out`]. The values of a few other `names` are struck out too.
+    pub fn strike_out(&self, names: &[u64], values: &mut [u64]) {
+        self.filter.strike_out(names, values);
     }
 
     #[inline]
     pub fn includes(&self, name: u64) -> bool {
-        self.may_include(name) && self.names.binary_search(&name).is_ok()
+        self.filter.may_hold(name) && self.names.binary_search(&name).is_ok()
     }
 }

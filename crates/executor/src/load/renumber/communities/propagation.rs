@@ -13,6 +13,7 @@
 use std::mem::take;
 
 use lockstep_engine::PageBuffer;
+use lockstep_graph::prefetch_past;
 
 use super::ballots::{BLANK, Label, MOST_PLACES, count_votes, label_from};
 use super::fingerprints::Fingerprints;
@@ -28,6 +29,9 @@ const MOST_SWEEPS: u64 = 6;
 const SETTLED_RATIO: u64 = 10;
 /// The homes vote in this many turns, so that a label can travel several links in a sweep.
 const TURNS: usize = 16;
+/// About so many labels are entered together. The one that comes so much later is prefetched for.
+const WAITING_LABELS: usize = 1024;
+const LABELS_AHEAD: usize = 32;
 
 /// The state of label propagation at one home.
 #[derive(Default)]
@@ -234,12 +238,19 @@ impl Electorate {
         let (mut places, mut buffer) = (take(&mut self.places).into_vec()?, PageBuffer::default());
         let link_places = self.link_places.open(all_to_all, &mut buffer)?;
         all_to_all.note_edges(2 * link_places.entries.len());
+        let mut waiting = Vec::new();
         for news in take(&mut self.news) {
             news.for_each_batch(|other, [news]| {
-                let list = link_places.of(other)?;
-                read_news(list.len(), news, |position, label| places[list[position] as usize] = label)
+                if waiting.len() >= WAITING_LABELS {
+                    enter(&mut waiting, link_places.entries, &mut places);
+                }
+                let list = link_places.range(other)?;
+                read_news(list.len(), news, |position, label| {
+                    waiting.push(((list.start + position) as u32, label))
+                })
             })?;
         }
+        enter(&mut waiting, link_places.entries, &mut places);
         let changes = count_votes(&mut places, &self.bounds, tie_salt);
         self.places = all_to_all.keep(places);
 
@@ -252,4 +263,18 @@ impl Electorate {
         }
         Ok(())
     }
+}
+
+/// Enters the `waiting` labels, each of which has the index of its link among the `link_places`.
+///
+/// Lists are short where homes are many, and their news comes in any order. So each of the two misses of the cache has a loop of its own.
+fn enter(waiting: &mut Vec<(u32, Label)>, link_places: &[u32], places: &mut [Label]) {
+    waiting.iter_mut().for_each(|(index, _)| *index = link_places[*index as usize]);
+    for (nth, &(place, label)) in waiting.iter().enumerate() {
+        if let Some(&(later, _)) = waiting.get(nth + LABELS_AHEAD) {
+            prefetch_past(places, later as usize * size_of::<Label>());
+        }
+        places[place as usize] = label;
+    }
+    waiting.clear();
 }
