@@ -59,6 +59,7 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [exchange](exchange.md): The barrier travels with the data, with no coordinator and no network thread.
 - [relays](relays.md): Above 64 workers, frames go by row and column, and relays combine them again.
 - [links](links.md): A link numbers its bytes and outlives its TCP connections, and the receiver grants what is in flight. QUIC was tried and not kept.
+- [wide-shuffles](wide-shuffles.md): Wide shuffles waited for buffers of 2 MiB, for a lone trunk's credit and for the slowest machine. Our own TLS records were tried and not kept.
 - [trunks](trunks.md): Among many machines each pair shares one link, which makes an empty round eleven times as quick.
 - [machines](machines.md): The workers of a machine form a row, so their values are combined before they cross the network.
 - [quiet-supersteps](quiet-supersteps.md): A few senders' edges are searched for, until that has cost as much as an index would.

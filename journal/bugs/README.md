@@ -768,6 +768,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [Large jobs shared no memory within a machine](large-jobs-share-no-memory.md)
+- [A sorted road graph was shuffled whole](a-sorted-road-graph-is-shuffled-whole.md)
 - [One reply that ignores its range evicts a worker](one-ignored-range-evicts-a-worker.md)
 - [A field called `items` failed the job](a-field-called-items-failed-the-job.md)
 - [A list whose weights began late was told to leave out `--min-weight`](late-weights-are-told-to-drop-the-least-weight.md)
