@@ -48,6 +48,11 @@ That gains the difference between the slowest builder's plan and the slowest pla
 - **Relays combined the guests from a 64th of the graph on, however little was left of the job.** That rewrites every relay buffer and receive map, and adds two rounds. On 32 machines such a plan kept the mean machine busy for 0.8 to 1.2 s.
   The main job's third loss brings the guests to a 49th, while the results are written. The limit is now one part in twice the supersteps that the checkpoint leaves, from a 16th to a 64th. That follows from [the earlier figures](guests.md#measurements), and was not timed.
 
+## On eight machines
+
+With all of this, and with the pool of pages, the first plan ended 2.2, 2.2 and 1.7 s after the last build in three jobs. Before both it had ended 4.4 s after it. The versions took no turns,
+and those runs cannot tell the pool's part from the rest. The plan after the frozen machine took 1.1 s instead of 1.3.
+
 ## What failed, and what is left
 
 - **We guessed that loads were held back behind stores,** as on hosts that disable speculative store bypass, and read eight items before writing any in the plan's hottest loops. None got measurably quicker, and this host does not disable it.
@@ -55,5 +60,6 @@ That gains the difference between the slowest builder's plan and the slowest pla
   The loop is bound by its instructions on a shared core.
 - **The tape is written twice,** once whole and once in lanes, and the rows' targets are copied once more. Writing it only after the replies would save about 75 ms and 110 MB. It needs the blocks to stay in memory, and so a second path for those that do not.
 - **A relay begins when its row has ended.** It could merge each partition as its lists arrive. Its 100 MB a machine already leave while it merges, so that would hide about 0.2 s.
+- **Guests over a quarter still make all plan afresh,** even if the job has only its results to write. On eight machines the third loss does that, and its plan takes 3.6 s. That limit could follow the supersteps that are left too.
 - **Histories could outlast a loss.** The two supersteps after one send their values whole, but in the trace of 100 machines they took only 1 s more together.
 - **Uncombined guests do not show in that trace.** The median machine computed for 0.45 s in a superstep before the loss and after it.
