@@ -55,6 +55,8 @@ This is `bench/machines/emulate --scale 21 --copies 4 --megabits 80 --store-mega
 0.6 to 0.8, and the replay 0.7 to 1.9. The later supersteps add 2 to 5 s: they have a machine less, a checkpoint, and at first no histories for their coding. An ordinary superstep took 0.33 s.
 The gain of filling records late was not measured by itself, and nothing here has run on separate machines.
 
+The records are now [written at the barrier](log-at-the-barrier.md).
+
 ## What is not built
 
 - **Streaming the replay without barriers.** Guests need each other's messages in every superstep, and lie on nearly all machines so that each has little to do. A barrier among them is a barrier among all.

@@ -23,6 +23,7 @@ A code had one fragment for each machine, and just the parity that its guarantee
 | **One parity fragment to spare, on more than 16 machines** | Chosen. After one loss the checkpoint is still protected, and nothing is sent. Each checkpoint takes 1.3% more bytes on 100 machines, and 9% on 17 |
 
 On 8 machines the spare fragment would add 20% to each checkpoint, which is about what it saves, so small clusters keep their code. A second loss before the next checkpoint is repaired as before.
+The test shows that no repair is ordered. What that saves has not been timed on separate machines, and we expect about 2 s of each recovery.
 
 ## What did not pay
 
