@@ -49,6 +49,8 @@ On 32 machines of 8 workers, the main job ran once with each version. The versio
 | **From the first build to the end of the plan, in seconds** | **12.9** | **8.2** |
 | A worker's peak, in GB | 1.68 | 1.66 |
 
+On eight machines, with the final estimate and beside other changes, the kernel's share of the cores fell from 44 to 7% in the build, and from 33 to 12% in the plan. The first superstep still took 8 s of faults there, against 7.
+
 These are single runs on one busy machine, with four workers of two threads and one binary, whose pool was switched off and on. Nothing was touched ahead. Holes could then take an eighth.
 
 | Job | Faults, in thousands | With the pool | Peak, MiB | With the pool |

@@ -87,7 +87,7 @@ pq.write_table(wide, 'wide', row_group_size=50_000, **plain)",
 pq.write_table(table, 'even', row_group_size=20_000, compression='none', use_dictionary=False)",
     );
     let mut even = std::fs::read(folder.input("even").edges).unwrap();
-    (0..3).for_each(|nth| _ = store.put(&format!("even/{nth}.parquet"), even.clone().into()).unwrap());
+    (0..3).for_each(|nth| store.put(&format!("even/{nth}.parquet"), even.clone().into()).unwrap());
     let input = InputSpec { edges: format!("{bucket}/even"), ..InputSpec::default() };
     let read = |listing: &Listing, splits: std::ops::Range<usize>| {
         let (reader, before) = (Reader::new(listing, &input, Weights::Any).unwrap(), proxy.requests().len());
