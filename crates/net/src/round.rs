@@ -64,6 +64,13 @@ impl<'a, E: From<Error>> Round<'a, E> {
         self
     }
 
+    /// As [`Self::meanwhile`], for `work` that the member must do anyway but that no peer waits for. It comes first, and its time counts
+    /// neither as waited nor as spent on links. This makes the round's end a fuzzy barrier (Gupta, 1989).
+    pub fn with_own_work(mut self, work: Meanwhile<'a>) -> Self {
+        self.traffic.own_work = Some(work);
+        self
+    }
+
     /// Ends this member's sending, and returns when all members have and all their frames are received.
     pub fn finish(self) -> Result<(), E> {
         let (second_hop, _) = self.turn(())?;

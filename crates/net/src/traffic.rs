@@ -33,6 +33,7 @@ pub(crate) struct Traffic<'a, E> {
     mesh: &'a Shared,
     receive: Receive<'a, E>,
     pub meanwhile: Option<Meanwhile<'a>>,
+    pub own_work: Option<Meanwhile<'a>>,
     /// Each hop has a barrier of its own.
     barriers: [Mutex<Barrier>; HOPS.len()],
     /// Held by the one thread that reads.
@@ -54,6 +55,9 @@ struct Reader {
     hop: Option<Hop>,
     /// Whether the [`Meanwhile`] has run out of work.
     is_idle: bool,
+    /// The time spent on [`Traffic::own_work`], and whether that is done.
+    worked: Duration,
+    has_worked: bool,
 }
 
 impl<'a, E: From<Error>> Traffic<'a, E> {
@@ -67,6 +71,7 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
             mesh,
             receive,
             meanwhile: None,
+            own_work: None,
             barriers: HOPS.map(barrier),
             reader: Mutex::default(),
             sent_bytes: AtomicU64::new(0),
@@ -147,13 +152,13 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
         began: Instant,
         is_stuck: impl Fn() -> bool,
     ) -> Result<Duration, E> {
-        let (waited_before, mut result) = (reader.waited, Ok(()));
+        let (waited_before, mut result) = (reader.waited + reader.worked, Ok(()));
         *self.mesh.waiting_since.lock() = Some(began);
         while result.is_ok() && is_stuck() {
             result = self.pump(reader);
         }
         *self.mesh.waiting_since.lock() = None;
-        result.map(|()| began.elapsed().saturating_sub(reader.waited - waited_before))
+        result.map(|()| began.elapsed().saturating_sub(reader.waited + reader.worked - waited_before))
     }
 
     fn receive(&self, from: Rank, messages: u64, payload: Vec<u8>) -> Result<(), E> {
@@ -234,6 +239,16 @@ impl<'a, E: From<Error>> Traffic<'a, E> {
     /// Returns for how long there was nothing to do for the round.
     fn wait(&self, reader: &mut Reader) -> Duration {
         // A sender that waits for room may be one of several threads, which the work would need.
+        if let Some(work) = self.own_work.filter(|_| reader.hop.is_some() && !reader.has_worked) {
+            if !self.mesh.transport.has_news() {
+                *self.mesh.waiting_since.lock() = None;
+                let began = Instant::now();
+                reader.has_worked = !work();
+                reader.worked += began.elapsed();
+                *self.mesh.waiting_since.lock() = Some(Instant::now());
+            }
+            return Duration::ZERO;
+        }
         let Some(meanwhile) = self.meanwhile.filter(|_| reader.hop.is_some() && !reader.is_idle) else {
             return self.mesh.transport.poll(self.mesh.timers().reply_delay());
         };

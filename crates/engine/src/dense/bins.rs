@@ -45,6 +45,11 @@ impl<M: Datum> Bins<M> {
         &mut self.plain
     }
 
+    /// Returns the [plain](Self::plain) bins as the last wave has left them.
+    pub fn filled(&self) -> &[M] {
+        &self.plain
+    }
+
     /// Returns none if there is no memory for the counts.
     pub fn counted(&mut self) -> Result<&mut [(M, u64)]> {
         if self.for_counts.is_none() {

@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use lockstep_graph::BlockView;
-use lockstep_net::{Round, SharedMemory, Ticket};
+use lockstep_net::{SharedMemory, Ticket};
 use lockstep_program::{Datum, Program};
 use lockstep_protocol::{PartitionId, Rank};
 
@@ -18,7 +18,7 @@ use super::totals::{Pass, Source};
 use crate::coding::{Encoder, Filled, PLAIN, SenderState};
 use crate::frames::{LENT, Lane, Tape, batches_from, begin_batch, put_batch};
 use crate::partition::BlockPage;
-use crate::{Caller, Error, Page, PageBuffer, ReadAhead, Result};
+use crate::{Caller, Page, PageBuffer, ReadAhead, Result};
 
 /// With 8-byte messages this many mirrors take 512 KiB, which is a small second-level cache. A stripe has more only if
 /// one partition does. Fewer would mean smaller frames, and shorter runs of bins.
@@ -60,11 +60,14 @@ impl Tile {
     }
 }
 
+/// Sends a frame as [`lockstep_net::Round::send_reference`] does.
+pub(crate) type Post<'a> = &'a (dyn Fn(Rank, u64, Vec<u8>, usize) -> Result<()> + Sync);
+
 /// What all stripes of one superstep work from.
 pub(crate) struct Sending<'a, P: Program> {
     pub program: &'a P,
     pub broadcasts: &'a [OutgoingValues<P::Message>],
-    pub round: &'a Round<'a, Error>,
+    pub post: Post<'a>,
     pub shared_memory: &'a SharedMemory,
     pub encoder: Encoder<'a>,
     pub superstep: u64,
@@ -91,7 +94,7 @@ impl<'a, P: Program> Sending<'a, P> {
                 return Ok(());
             }
         }
-        Caller::waiting(|| self.round.send(to, messages, frame))
+        Caller::waiting(|| (self.post)(to, messages, frame, 0))
     }
 
     /// Returns whether the frame that has these `heads` and `bodies` could be sent through shared memory, and was shorter for it.
@@ -100,7 +103,7 @@ impl<'a, P: Program> Sending<'a, P> {
         let ticket = (body_bytes > 1 + size_of::<Ticket>()).then(|| self.shared_memory.lend(to, bodies));
         let Some(ticket) = ticket.flatten() else { return Ok(false) };
         let (frame, bytes) = ([&[LENT], &ticket[..], heads].concat(), heads.len() + body_bytes);
-        Caller::waiting(|| self.round.send_reference(to, messages, frame, bytes)).map(|()| true)
+        Caller::waiting(|| (self.post)(to, messages, frame, bytes)).map(|()| true)
     }
 
     /// Sends the `totals` of some `send_maps` without coding them, and copies them only once.
@@ -141,7 +144,7 @@ impl<'a, P: Program> Sending<'a, P> {
             frame.extend_from_slice(&heads[std::mem::replace(&mut start, end)..end]);
             frame.extend_from_slice(body);
         }
-        Caller::waiting(|| self.round.send(to, messages, frame))
+        Caller::waiting(|| (self.post)(to, messages, frame, 0))
     }
 
     /// A partition that is ahead in a replay has read this superstep's messages already.

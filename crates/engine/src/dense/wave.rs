@@ -11,13 +11,14 @@
 
 use lockstep_graph::BlockView;
 use lockstep_program::{Combiner, Program};
+use parking_lot::Mutex;
 
 use super::bins::can_skip_caches;
 use super::rows::{self, RowMap, Span};
 use super::stripe::{Sending, Stripe, Tile};
 use super::totals::{Pass, Store};
 use crate::cache::{STREAM_AHEAD_BYTES, prefetch_all};
-use crate::{Page, PageBuffer, Pager, ReadAhead, Result, parallel_calls};
+use crate::{Page, PageBuffer, PageKind, Pager, ReadAhead, Result, Watched, parallel_calls};
 
 /// Bins are written in chunks of this many, between which later ones are prefetched.
 const CHUNK_BINS: usize = 128;
@@ -43,19 +44,30 @@ enum Sparse<'a, T> {
     Held(Vec<Option<BlockView<'a>>>),
 }
 
+/// These arrays have served other stripes, and are likely to be in cache.
+pub(crate) type SpareTotals<T> = Mutex<Vec<Watched<Vec<T>>>>;
+
+/// Takes a stripe's totals.
+type Take<'a, T> = &'a (dyn Fn(&Stripe, &mut [T]) -> Result<()> + Sync);
+
 /// Folds each stripe of the `waves` into its mirrors' totals, and hands those to `send`. A wave for which there are too few `bins` does without.
-pub fn run_all<P: Program, K: Pass<P>>(
-    (waves, pager): (&[Wave], &Pager),
+///
+/// Returns the stripes that it has left for [`Wave::run_binned`]. Those are the last wave's that `can_wait`, unless the tape is on scratch.
+pub fn run_all<'w, P: Program, K: Pass<P>>(
+    (waves, pager): (&'w [Wave], &Pager),
     sending: &Sending<P>,
     bins: &mut [K::Total],
-    send: impl Fn(&Stripe, &mut [K::Total]) -> Result<()> + Sync,
-) -> Result<()> {
+    can_wait: impl Fn(&Stripe) -> bool,
+    send: Take<K::Total>,
+) -> Result<Vec<&'w Stripe>> {
+    let (mut left, spare, is_in_memory) =
+        (Vec::new(), SpareTotals::default(), !pager.has_on_scratch(PageKind::Tape));
     let included = Vec::from_iter(sending.broadcasts.iter().map(K::includes));
     // Pages do not fill the buffers that they share.
     let window_bytes = pager.open_window()? as usize / 5 * 4;
     let ahead = ReadAhead::within(window_bytes, pages_of(waves, &included));
-    for wave in waves {
-        let (mut buffers, stripes) =
+    for (nth, wave) in waves.iter().enumerate() {
+        let (mut buffers, mut stripes) =
             (Vec::new(), Vec::from_iter(wave.stripes.iter().filter(|it| sending.needs(it))));
         if stripes.is_empty() {
             continue;
@@ -65,12 +77,10 @@ pub fn run_all<P: Program, K: Pass<P>>(
             Some(bins) => Sparse::Binned(wave.fill::<P, K>(sending, &ahead, bins)?),
             None => Sparse::Held(wave.hold(&included, &ahead, &mut buffers)?),
         };
-        parallel_calls(stripes, |(totals, scratch, buffers): &mut (Vec<K::Total>, _, _), stripe| {
-            totals.clear();
-            totals.resize(stripe.mirrors, K::Combiner::empty());
-            wave.fold::<P, K>(sending, stripe, &sparse, (&ahead, buffers), (totals, scratch))?;
-            send(stripe, totals)
-        })?;
+        if nth + 1 == waves.len() && is_in_memory && matches!(sparse, Sparse::Binned(_)) {
+            left.extend(stripes.extract_if(.., |stripe| can_wait(stripe)));
+        }
+        wave.run::<P, K>(sending, &stripes, (&sparse, &ahead), (&spare, send))?;
     }
     // The next pass most likely begins as this one did, and the disk has little to do until then.
     let mut bytes = 0;
@@ -83,7 +93,7 @@ pub fn run_all<P: Program, K: Pass<P>>(
         }
         page.read_ahead();
     }
-    Ok(())
+    Ok(left)
 }
 
 /// Returns what a pass reads, which goes over the tiles of the shards that are `included`.
@@ -122,6 +132,34 @@ impl Wave {
 
     pub fn bins(&self) -> usize {
         self.first_bins[self.tiles.len()]
+    }
+
+    /// Does some `stripes` that [`run_all`] has left. The `bins` must be as it left them.
+    pub fn run_binned<P: Program, K: Pass<P>>(
+        &self,
+        sending: &Sending<P>,
+        stripes: &[&Stripe],
+        bins: &[K::Total],
+        send: (&SpareTotals<K::Total>, Take<K::Total>),
+    ) -> Result<()> {
+        self.run::<P, K>(sending, stripes, (&Sparse::Binned(bins), &ReadAhead::new([])), send)
+    }
+
+    fn run<P: Program, K: Pass<P>>(
+        &self,
+        sending: &Sending<P>,
+        stripes: &[&Stripe],
+        (sparse, ahead): (&Sparse<K::Total>, &ReadAhead),
+        (spare, send): (&SpareTotals<K::Total>, Take<K::Total>),
+    ) -> Result<()> {
+        parallel_calls(stripes, |(scratch, buffers), stripe| {
+            let mut totals = spare.lock().pop().unwrap_or_default();
+            totals.clear();
+            totals.resize(stripe.mirrors, K::Combiner::empty());
+            self.fold::<P, K>(sending, stripe, sparse, (ahead, buffers), (&mut totals, scratch))?;
+            send(stripe, &mut totals).map(|()| spare.lock().push(totals))
+        })
+        .map(drop)
     }
 
     /// Writes the total of each sparse row to its bin.

@@ -62,11 +62,12 @@ impl Tiling<'_> {
         let mut stripe_of = vec![0; self.placement.partitioning.partitions()];
         let may_be_paged = edges.iter().sum::<u64>() * TAPE_BYTES_AN_EDGE > self.pager.allowance_bytes();
         let outlines = if may_be_paged { interleave(outlines) } else { outlines };
-        for (stripe, outline) in outlines.iter().enumerate() {
+        // The last wave is the full one, because only its stripes can be left until the barrier. A short first one starts the sending early.
+        for (stripe, outline) in outlines.iter().enumerate().rev() {
             outline.targets.iter().for_each(|target| stripe_of[target.index()] = stripe as u32);
             match waves.last_mut() {
                 Some(wave) if rows + outline.rows <= wave_rows => {
-                    (wave.end, rows) = (stripe + 1, rows + outline.rows)
+                    (wave.start, rows) = (stripe, rows + outline.rows)
                 }
                 _ => {
                     waves.push(stripe..stripe + 1);
@@ -74,6 +75,7 @@ impl Tiling<'_> {
                 }
             }
         }
+        waves.reverse();
         let partitioning = self.placement.partitioning;
         let by_block = self.placement.map_blocks(self.working_bytes, |place, own, block| {
             let unwanted = (!self.placement.wants_inner_rows).then_some(own);

@@ -39,6 +39,7 @@ mod logging;
 mod neighbours;
 mod outbox;
 mod own_frames;
+mod own_stripes;
 mod received;
 mod requests;
 mod resend;
@@ -68,6 +69,7 @@ use self::inbox::{Arrivals, BufferPool, Shared};
 use self::logging::Logging;
 use self::outbox::{Outbox, Sent};
 use self::own_frames::OwnFrames;
+use self::own_stripes::OwnStripes;
 use self::resend::Rule;
 use self::sinks::Schedule;
 use self::state::ShardState;
@@ -78,7 +80,7 @@ use crate::change_log::ChangeLog;
 use crate::coding::{Encoder, Policy};
 use crate::dense::bins::Bins;
 use crate::dense::outgoing::OutgoingValues;
-use crate::dense::stripe::Sending;
+use crate::dense::stripe::{Post, Sending, Stripe};
 use crate::dense::totals::{All, Masked};
 use crate::dense::wave;
 use crate::frames::ALONG_IN_EDGES;
@@ -345,6 +347,26 @@ impl<P: Program> Engine<P> for Strict<P> {
     }
 }
 
+/// This is no method of the engine, whose bins are written while it is in use.
+fn sending<'a, P: Program>(
+    program: &'a P,
+    plan: &'a Plan,
+    (broadcasts, logging): (&'a [OutgoingValues<P::Message>], &'a Option<Logging>),
+    post: Post<'a>,
+    (encoder, superstep): (Encoder<'a>, u64),
+) -> Sending<'a, P> {
+    let next_supersteps = logging.as_ref().map_or(&[][..], |logging| &logging.next_supersteps);
+    Sending {
+        program,
+        broadcasts,
+        post,
+        shared_memory: &plan.shared_memory,
+        encoder,
+        superstep,
+        next_supersteps,
+    }
+}
+
 impl<P: Program> Drop for Strict<P> {
     fn drop(&mut self) {
         if let Some(logging) = self.logging.take().filter(|_| !std::thread::panicking()) {
@@ -494,9 +516,10 @@ impl<P: Program> Strict<P> {
             arrivals.count_read_early(&self.pass_again(own, compute, new_arrivals, &mut shards, &round)?);
             self.takes_messages_early = false;
         }
-        if self.settings.combine {
-            self.send_by_mirror(&shards, &round, encoder, superstep)?;
-        }
+        let own_stripes = match self.settings.combine {
+            true => self.send_by_mirror((&plan, mesh.rank()), &shards, &round, encoder, superstep)?,
+            false => None,
+        };
         let to_gather = Vec::from_iter(shards.iter().map(|it| !self.settings.combine && it.by_mirror > 0));
         let work = self.work(&shards);
         let from_hubs = CallScope::Data.run(|| self.batch_hubs(&mut shards, &encoder))?;
@@ -505,11 +528,19 @@ impl<P: Program> Strict<P> {
             StepReport { any_to_gather: to_gather.contains(&true), from_hubs, fingerprint, ..report() };
         let log = || self.logging.as_ref().is_some_and(|it| it.finish_some(&plan, &self.broadcasts));
         let round = if self.logging.is_some() { round.meanwhile(&log) } else { round };
+        let keep = |own, messages, frame, _| {
+            receive(own, messages, frame, &|_, _, _| unreachable!("these are for no relay"))
+        };
+        let sending =
+            sending(&*self.program, &plan, (&self.broadcasts, &self.logging), &keep, (encoder, superstep));
+        let own_work = || own_stripes.as_ref().is_some_and(|it| it.do_some(&sending, self.bins.filled()));
+        let round = if own_stripes.is_some() { round.with_own_work(&own_work) } else { round };
         // The first hop ends within the worker row. The second crosses the rows, and its end is the barrier.
         let (second_hop, own_worker_row) =
             round.turn(CallScope::Aggregating.run(|| self.report(shards.into_inner(), start)))?;
         arrivals.relay.finish::<P>(mesh.rank(), &second_hop)?;
         let (worker_rows, mut cost) = second_hop.finish(StepReport::merge::<P>(own_worker_row)?.0)?;
+        own_stripes.as_ref().map_or(Ok(()), |it| it.finish(&sending, self.bins.filled()))?;
         if worker_rows.iter().any(|report| report.any_to_gather) {
             cost = cost + self.send_for_gathering(mesh, &to_gather, &receive)?;
         }
@@ -689,17 +720,18 @@ impl<P: Program> Strict<P> {
     }
 
     /// Folds the broadcasts into the mirrors, and sends those. Unless every vertex has sent, a mask hides the others' old values.
-    fn send_by_mirror(
+    /// Returns any stripes that it has left for the barrier.
+    fn send_by_mirror<'p>(
         &mut self,
+        (plan, own): (&'p Plan, Rank),
         shards: &[ShardOutcome<P>],
         round: &Round<Error>,
         encoder: Encoder,
         superstep: u64,
-    ) -> Result<()> {
-        let (program, plan) = (&*self.program, &*self.plan);
+    ) -> Result<Option<OwnStripes<'p, P::Message>>> {
         let by_mirror: u64 = shards.iter().map(|outcome| outcome.by_mirror).sum();
         if by_mirror == 0 {
-            return Ok(());
+            return Ok(None);
         }
         let all_sent = by_mirror == plan.shards.iter().map(|shard| shard.block_edges()).sum::<u64>();
         if !all_sent {
@@ -713,28 +745,27 @@ impl<P: Program> Strict<P> {
                 Ok(())
             })?;
         }
-        let sending = Sending {
-            program,
-            broadcasts: &self.broadcasts,
-            round,
-            shared_memory: &plan.shared_memory,
-            encoder,
-            superstep,
-            next_supersteps: self.logging.as_ref().map_or(&[], |logging| &logging.next_supersteps),
-        };
+        let post = |to, messages, frame, lent_bytes| round.send_reference(to, messages, frame, lent_bytes);
+        let sending =
+            sending(&*self.program, plan, (&self.broadcasts, &self.logging), &post, (encoder, superstep));
         if !all_sent {
-            return wave::run_all::<P, Masked>(
+            let send = |stripe: &Stripe, totals: &mut _| stripe.send_masked(&sending, totals);
+            wave::run_all::<P, Masked>(
                 (&plan.waves, &plan.pager),
                 &sending,
                 self.bins.counted()?,
-                |stripe, totals| stripe.send_masked(&sending, totals),
-            );
+                |_| false,
+                &send,
+            )?;
+            return Ok(None);
         }
         let lumps = self.lumping.lumps_messages_of(superstep);
         let waves = if lumps { &plan.waves[..plan.main_waves] } else { &plan.waves };
-        wave::run_all::<P, All>((waves, &plan.pager), &sending, self.bins.plain(), |stripe, totals| {
-            stripe.send_all(&sending, totals)
-        })?;
+        let is_own = |stripe: &Stripe| {
+            stripe.send_maps.iter().all(|it| it.relay == own && plan.owners[it.partition.index()] == own)
+        };
+        let send = |stripe: &Stripe, totals: &mut [_]| stripe.send_all(&sending, totals);
+        let left = wave::run_all::<P, All>((waves, &plan.pager), &sending, self.bins.plain(), is_own, &send)?;
         let lumped = plan.shards.iter().zip(&self.broadcasts).filter(|_| lumps);
         let lumped = lumped
             .filter_map(|(shard, broadcast)| Some((shard.id, shard.sinks.as_ref()?, &broadcast.messages)));
@@ -744,8 +775,8 @@ impl<P: Program> Strict<P> {
                 true => sinks::send_lump::<P>(plan, sinks, messages, round, buffer),
                 false => Ok(()),
             }
-        })
-        .map(drop)
+        })?;
+        Ok(waves.last().filter(|_| !left.is_empty()).map(|wave| OwnStripes::new(wave, left)))
     }
 
     fn batch_hubs(&mut self, shards: &mut [ShardOutcome<P>], encoder: &Encoder) -> Result<Vec<u8>> {

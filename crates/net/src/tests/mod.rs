@@ -216,6 +216,29 @@ fn members_work_while_they_wait_and_endless_work_holds_no_round_up() {
 }
 
 #[test]
+fn own_work_at_the_barrier_holds_no_peer_up_and_counts_neither_as_waiting_nor_as_links() {
+    let pieces = AtomicU64::new(0);
+    on_each(Tls::Always, (7, Relayed), Duration::from_secs(60), |mesh| {
+        let (receive, worked) = (|_, _, _| Ok::<_, Error>(()), parking_lot::Mutex::new(Duration::ZERO));
+        let work = || {
+            let began = Instant::now();
+            assert!(mesh.wait().is_none());
+            pieces.fetch_or(1 << mesh.rank().0, Ordering::SeqCst);
+            thread::sleep(Duration::from_millis(5));
+            *worked.lock() += began.elapsed();
+            true
+        };
+        while mesh.rank() == Rank(0) && pieces.load(Ordering::SeqCst) != 0b111_1110 {
+            thread::sleep(Duration::from_millis(1));
+        }
+        let began = Instant::now();
+        let (second_hop, _) = mesh.round(&receive).with_own_work(&work).turn(()).unwrap();
+        let (_, cost) = second_hop.finish(()).unwrap();
+        assert!(cost.waited.is_zero() && cost.ending + *worked.lock() <= began.elapsed());
+    });
+}
+
+#[test]
 fn a_stalled_receiver_stops_its_sender_and_its_relay_instead_of_making_them_grow() {
     clear_and_encrypted(|tls| {
         for (members, exchange) in [(2, Direct), (4, Relayed)] {
