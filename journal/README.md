@@ -55,6 +55,8 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [sinks](sinks.md): Vertices without out-edges, and the edges to them, are skipped until the last two supersteps.
 - [teleport](teleport.md): Small sums get an absolute error that counts once in the bound, and each value has its own length.
 - [superstep-roofline](superstep-roofline.md): What bounds each phase of the main job, and what tuning the supersteps gained.
+- [cheaper-supersteps](cheaper-supersteps.md): What a relay's batches, the coder and the per-vertex loop cost at full size, and what is left.
+- [own-stripes-at-the-barrier](own-stripes-at-the-barrier.md): A worker folds the edges to its own vertices while it waits, so a late one holds the others up less.
 - [propagation-blocking](propagation-blocking.md): The totals of sparse rows go through bins, in waves of bounded memory, and dense rows are folded directly.
 - [exchange](exchange.md): The barrier travels with the data, with no coordinator and no network thread.
 - [relays](relays.md): Above 64 workers, frames go by row and column, and relays combine them again.
