@@ -116,3 +116,27 @@ fn allocate<T: Clone + Default>(bins: &mut Vec<T>, count: usize) {
         *bins = allowing_huge_pages(|| scattered(T::default(), count));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::write_past_caches;
+
+    #[test]
+    fn totals_of_any_type_reach_their_bins_and_no_others() {
+        fn check<T: Clone + Default + PartialEq>(total_of: fn(usize) -> T) {
+            for count in [0, 7, 8, 9, 1000] {
+                let mut bins = vec![T::default(); count + 2];
+                write_past_caches(&mut bins[1..=count], total_of);
+                let expected = (0..count).map(total_of);
+                assert!(
+                    bins.into_iter().eq([T::default()].into_iter().chain(expected).chain([T::default()]))
+                );
+            }
+        }
+        check(|row| row as f64 + 0.5);
+        check(|row| (row as u8, !row as u64));
+        check(|row| [row as u32, 1]);
+        check(|row| row as u32 + 1);
+        check(|row| row.to_string());
+    }
+}
