@@ -50,7 +50,6 @@ const TO_FLAGS: [Order; 1 << LANES] = ORDERS.1;
 const REPEATED: [Order; 1 << LANES] = ORDERS.2;
 /// This has all bits in the lanes that are flagged.
 const FLAGGED: [Row; 1 << LANES] = ORDERS.3;
-#[expect(clippy::type_complexity)]
 const ORDERS: ([Order; 16], [Order; 16], [Order; 16], [Row; 16]) = {
     let none = [[from_lane(0); LANES]; 1 << LANES];
     let (mut to_front, mut to_flags, mut repeated, mut flagged, mut nth) =
