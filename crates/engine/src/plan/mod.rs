@@ -225,10 +225,33 @@ impl Plan {
     /// Lets members of one machine pass values by mirror through no more than `most_bytes` of shared memory, and returns how
     /// much that takes of this one. All members call this together.
     pub fn share_memory(&mut self, mesh: &Mesh, message_bytes: usize, most_bytes: usize) -> Result<usize> {
-        if self.edges < LEAST_EDGES_TO_SHARE * mesh.members() as u64 {
+        if !self.is_worth_sharing(mesh) {
             return Ok(0);
         }
         self.share_memory_from(mesh, message_bytes, most_bytes, LEAST_SHARED_BYTES)
+    }
+
+    /// Returns how much [`Self::share_memory`] would like, if this member's peers send it as much as it sends them.
+    pub fn bytes_to_share(&self, mesh: &Mesh, message_bytes: usize) -> usize {
+        if !self.is_worth_sharing(mesh) {
+            return 0;
+        }
+        2 * self.bytes_within_machine(mesh, message_bytes).values().sum::<usize>()
+    }
+
+    fn is_worth_sharing(&self, mesh: &Mesh) -> bool {
+        self.edges >= LEAST_EDGES_TO_SHARE * mesh.members() as u64
+    }
+
+    /// Returns the size of the blocks that a superstep sends to each other member of this machine.
+    fn bytes_within_machine(&self, mesh: &Mesh, message_bytes: usize) -> BTreeMap<Rank, usize> {
+        let (own, mut peers) = (mesh.rank(), BTreeMap::new());
+        for (peer, send_maps) in self.stripes().flat_map(|stripe| by_relay(&stripe.send_maps)) {
+            *peers.entry(peer).or_default() +=
+                SharedMemory::block_bytes(frame_bytes(send_maps, message_bytes));
+        }
+        peers.retain(|&peer, _| peer != own && mesh.routes().share_a_machine(own, peer));
+        peers
     }
 
     /// Does so with each peer that is sent at least `least_bytes` in a superstep.
@@ -239,12 +262,7 @@ impl Plan {
         most_bytes: usize,
         least_bytes: usize,
     ) -> Result<usize> {
-        let (own, mut peers) = (mesh.rank(), BTreeMap::new());
-        for (peer, send_maps) in self.stripes().flat_map(|stripe| by_relay(&stripe.send_maps)) {
-            *peers.entry(peer).or_default() +=
-                SharedMemory::block_bytes(frame_bytes(send_maps, message_bytes));
-        }
-        peers.retain(|&peer, _| peer != own && mesh.routes().share_a_machine(own, peer));
+        let mut peers = self.bytes_within_machine(mesh, message_bytes);
         SharedMemory::fit_offers(&mut peers, most_bytes);
         peers.retain(|_, bytes| *bytes >= least_bytes);
         self.shared_memory = SharedMemory::agree(mesh, peers, most_bytes)?;

@@ -143,7 +143,13 @@ impl Budget {
         };
 
         let all_bytes = need.all_page_bytes;
-        let beyond_bytes = spare.beyond(all_bytes + all_bytes / 4 + PAGE_SLACK_BYTES);
+        // Arenas come before the pages' quarter of slack, since the half of them that receives holds what pages otherwise would.
+        let arena_bytes =
+            plan.bytes_to_share(mesh, self.message_bytes as usize).saturating_sub(plan.shared_bytes());
+        let arena_bytes =
+            spare.take((arena_bytes as u64).min(spare.beyond(all_bytes + PAGE_SLACK_BYTES) / 2));
+        let slack_bytes = (all_bytes / 4).saturating_sub(arena_bytes / 2) + PAGE_SLACK_BYTES;
+        let beyond_bytes = spare.beyond(all_bytes + slack_bytes);
         // The log's part stays in the pager's allowance.
         let log_bytes = if self.logs { beyond_bytes - beyond_bytes / UNLOGGED_SHARE } else { 0 };
         let beyond_bytes = beyond_bytes - log_bytes;
@@ -162,11 +168,9 @@ impl Budget {
         // An interpreter needs more, since it holds all the messages of a batch as objects.
         let message_bytes =
             (message_bytes - replicas.copy_bytes) / 4 * if self.is_interpreted { 1 } else { 3 };
-        // Values that travel by mirror wait in pages, so only addressed messages and requests need this memory.
-        let shared_quarters = if self.sends_singly || self.requests { 1 } else { 3 };
         Ok(Room {
-            message_bytes: (LEAST_MESSAGE_BYTES + message_bytes) as usize,
-            most_shared_bytes: ((LEAST_MESSAGE_BYTES + message_bytes * shared_quarters) / 4) as usize,
+            message_bytes: (LEAST_MESSAGE_BYTES + message_bytes + arena_bytes) as usize,
+            most_shared_bytes: ((LEAST_MESSAGE_BYTES + message_bytes) / 4 + arena_bytes) as usize,
             uploads: 1 + (message_bytes / BUCKET_WRITER_BYTES) as usize,
             for_index,
             for_log: log_bytes > 0,
