@@ -26,7 +26,7 @@ Seconds of computing on a quiet machine with 16 one-thread workers, as the media
 | `kron24`, 20 iterations | 2.19 (1.98-2.21) | 1.79 (1.64-1.95) | 219, 223 |
 | `web26`, 50 iterations, 4 machine names | 14.6 (14.3-16.9) | 13.7 (13.4-15.2) | 779, 829 |
 
-The peak rises because a shared page counts at both ends. Arenas come out of the memory that a plan leaves over, so a worker that is short of memory has none.
+The peak rises because a shared page counts at both ends. Arenas come out of the memory that a plan leaves over, so a worker that is short of memory has none. [For a time, large jobs had none either.](bugs/large-jobs-share-no-memory.md)
 
 ## Both targets for one machine are missed
 
