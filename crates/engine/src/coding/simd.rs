@@ -64,46 +64,38 @@ impl Simd for Portable {
     }
 }
 
+/// One exists only on a processor that has AVX2.
 #[cfg(target_arch = "x86_64")]
-pub use avx2::Avx2;
+#[derive(Clone, Copy)]
+pub struct Avx2(());
 
 #[cfg(target_arch = "x86_64")]
-mod avx2 {
-    use std::arch::x86_64::*;
-
-    use bytemuck::cast;
-
-    use super::{Order, Row, Simd};
-
-    /// One exists only on a processor that has AVX2.
-    #[derive(Clone, Copy)]
-    pub struct Avx2(());
-
-    impl Avx2 {
-        pub fn detect() -> Option<Avx2> {
-            is_x86_feature_detected!("avx2").then_some(Avx2(()))
-        }
+impl Avx2 {
+    pub fn detect() -> Option<Avx2> {
+        is_x86_feature_detected!("avx2").then_some(Avx2(()))
     }
+}
 
-    macro_rules! by_intrinsics {
-        ($($name:ident($second:ty): $intrinsic:ident,)*) => {$(
-            #[inline(always)]
-            fn $name(self, first: Row, second: $second) -> Row {
-                // SAFETY: the processor has AVX2, or `self` would not exist.
-                cast(unsafe { $intrinsic(cast(first), cast(second)) })
-            }
-        )*};
-    }
-
-    impl Simd for Avx2 {
-        by_intrinsics! {
-            and(Row): _mm256_and_si256,
-            or(Row): _mm256_or_si256,
-            add(Row): _mm256_add_epi64,
-            subtract(Row): _mm256_sub_epi64,
-            left(Row): _mm256_sllv_epi64,
-            right(Row): _mm256_srlv_epi64,
-            permute(Order): _mm256_permutevar8x32_epi32,
+#[cfg(target_arch = "x86_64")]
+macro_rules! by_intrinsics {
+    ($($name:ident($second:ty): $intrinsic:ident,)*) => {$(
+        #[inline(always)]
+        fn $name(self, first: Row, second: $second) -> Row {
+            // SAFETY: the processor has AVX2, or `self` would not exist.
+            bytemuck::cast(unsafe { std::arch::x86_64::$intrinsic(bytemuck::cast(first), bytemuck::cast(second)) })
         }
+    )*};
+}
+
+#[cfg(target_arch = "x86_64")]
+impl Simd for Avx2 {
+    by_intrinsics! {
+        and(Row): _mm256_and_si256,
+        or(Row): _mm256_or_si256,
+        add(Row): _mm256_add_epi64,
+        subtract(Row): _mm256_sub_epi64,
+        left(Row): _mm256_sllv_epi64,
+        right(Row): _mm256_srlv_epi64,
+        permute(Order): _mm256_permutevar8x32_epi32,
     }
 }

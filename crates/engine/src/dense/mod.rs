@@ -13,6 +13,7 @@
 
 pub mod bins;
 pub mod lane;
+mod non_temporal;
 pub mod outgoing;
 pub mod receive_map;
 pub mod relay;

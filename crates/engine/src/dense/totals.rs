@@ -11,7 +11,7 @@ use std::ops::Range;
 use lockstep_graph::{BLOCK_SENDERS, BlockView, RowShape, Rows};
 use lockstep_program::{Combiner, Datum, Fold, Program, Weights};
 
-use super::bins::write_past_caches;
+use super::non_temporal::write_past_caches;
 use super::outgoing::OutgoingValues;
 use crate::cache::{LINE_BYTES, STREAM_AHEAD_BYTES, prefetch_past};
 

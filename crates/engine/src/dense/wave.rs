@@ -13,7 +13,7 @@ use lockstep_graph::BlockView;
 use lockstep_program::{Combiner, Program};
 use parking_lot::Mutex;
 
-use super::bins::can_skip_caches;
+use super::non_temporal::can_skip_caches;
 use super::rows::{self, RowMap, Span};
 use super::stripe::{Sending, Stripe, Tile};
 use super::totals::{Pass, Store};
