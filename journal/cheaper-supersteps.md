@@ -23,7 +23,10 @@ The figures are sampled processor time, in milliseconds of one worker's superste
 | Rows of one edge are written past the caches | Short rows | 18 | 16 |
 | **All of those** | **The whole large job, side by side** | **160** | **135** |
 
-At full size a worker has both costs, of which the large job shows 160 and the batches add about 45. Those become 135 and 27, so we expect 0.8 of the processor time, where the aim was 0.6. None of this has been timed on separate machines by itself.
+At full size a worker has both costs, of which the large job shows 160 and the batches add about 45. Those become 135 and 27, so we expect 0.8 of the processor time, where the aim was 0.6.
+
+Eight separate machines were profiled once before and once after, on different hosts and with other changes besides. In supersteps 18 to 50 of our own crawl, one machine's coding fell from 18.3 core-seconds to 10.8,
+its per-vertex loop from 7.1 to 5.3, and the allocator from 2.5 to 0.3. The long rows, which did not change, took 4.7 and 4.8. **Short rows and bins together took 20.8 and 21.6, so the two changes to the bins showed no gain there.**
 
 **The relay.** A worker sends a batch to each of 16,000 partitions, and a relay gets as many, of about 450 values each. Parsing a batch's head in shared memory, searching for its buffer,
 queueing it and counting the buffer's senders each missed the cache, and took longer together than folding it. The heads now come with the ticket, a table gives the buffer and its number of senders,
