@@ -5,7 +5,7 @@
 //! remains. A young job overrates its failures by that, so checkpoints also keep to a budget, which grows with each failure.
 //!
 //! A checkpoint stops the members while they write it, and then slows their supersteps while the workers protect it.
-//! Young's interval goes by both. The budget covers only the stop, so that slow links do not leave a job unprotected.
+//! Young's interval and the budget go by both.
 //!
 //! The interval does not count on a [replay](crate::replay), since a longer one would need more fresh pages for the log.
 
@@ -40,6 +40,8 @@ pub struct Schedule {
     /// For how long the latest two checkpoints stopped the members. The lesser counts, so that one stall does not put the next off for long.
     /// Until there are two, the estimate stands for the earlier one.
     costs: [Option<Duration>; 2],
+    /// How long the protection before the latest took. Again the lesser counts, since the first one makes the connections.
+    earlier_protection: Option<Duration>,
     /// When this attempt last took a checkpoint, or resumed from one.
     saved_at: Option<Duration>,
     failures: u32,
@@ -71,12 +73,13 @@ impl Schedule {
         let [latest, earlier] = self.costs;
         let stop = latest.into_iter().chain(earlier.or(self.estimates.map(|[stop, _]| stop))).min();
         let Some((saved_at, stop)) = self.saved_at.zip(stop) else { return true };
+        let protection_time = protection_time.into_iter().chain(self.earlier_protection).min();
         let cost = stop + self.protection_time(protection_time) / PROTECTION_SHARE;
         let ahead = self.estimates.and(remaining).unwrap_or_default().min(now * MOST_AGES_AHEAD);
         let between_failures = (now + ahead) / self.failures.max(ASSUMED_FAILURES);
         let young =
             Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
-        let interval = young.max(stop.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
+        let interval = young.max(cost.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
         now >= saved_at + interval && remaining.is_none_or(|remaining| remaining > interval / 2)
     }
 
@@ -85,6 +88,11 @@ impl Schedule {
         self.estimates.map_or(Duration::ZERO, |[_, expected]| {
             measured.unwrap_or(expected).min(expected * MOST_PROTECTION_FACTOR)
         })
+    }
+
+    /// Takes how long the last protection took, before another begins.
+    pub fn count_protection(&mut self, took: Option<Duration>) {
+        self.earlier_protection = took;
     }
 
     /// `cost` is the longest that the checkpoint took on any member.
@@ -121,11 +129,20 @@ mod tests {
     fn a_large_state_skips_the_first_barrier_and_is_spaced_by_the_time_of_its_protection() {
         let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
         schedule.begin_attempt(seconds(20), 0, false, 5_000_000);
-        assert_eq!(due_after(&schedule, 20), 3);
+        assert_eq!(due_after(&schedule, 20), 5);
         schedule.count_checkpoint(seconds(100), Duration::from_millis(100));
         let interval =
             |protection| (0..).find(|it| schedule.is_due(seconds(100 + it), None, Some(seconds(protection))));
-        assert_eq!([0, 3, 15, 600].map(interval), [4, 9, 18, 18].map(Some));
+        assert_eq!([0, 3, 15, 600].map(interval), [4, 9, 33, 33].map(Some));
+    }
+
+    #[test]
+    fn one_slow_protection_does_not_lengthen_the_interval() {
+        let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
+        schedule.begin_attempt(seconds(20), 0, false, 5_000_000);
+        schedule.count_protection(Some(seconds(3)));
+        schedule.count_checkpoint(seconds(100), Duration::from_millis(100));
+        assert_eq!((0..).find(|it| schedule.is_due(seconds(100 + it), None, Some(seconds(15)))), Some(9));
     }
 
     #[test]
@@ -137,7 +154,7 @@ mod tests {
         let interval = |remaining: Option<u64>| {
             (0..).find(|it| schedule.is_due(seconds(300 + it), remaining.map(seconds), Some(seconds(21))))
         };
-        assert_eq!([None, Some(1200), Some(1_000_000)].map(interval), [48, 103, 117].map(Some));
+        assert_eq!([None, Some(1200), Some(1_000_000)].map(interval), [82, 103, 117].map(Some));
     }
 
     #[test]

@@ -60,6 +60,7 @@ impl<D: Data> Course<D> {
     ) -> Stage {
         let id = self.segment().checkpoint.id();
         self.checkpoint_at = now;
+        kept.schedule.count_protection(orders.protection_time);
         kept.schedule.count_checkpoint(now, outcome.cost);
         if self.position().finished {
             match kept.schedule.protection_time(orders.protection_time) <= HEAD_START {
