@@ -125,7 +125,8 @@ The testers, readers and reviewers whom these pages and the audit mention were l
 - [replicas](replicas.md): Members copy each checkpoint to holders on other machines and agree among themselves where to resume, and the store is the last resort.
 - [incremental-checkpoints](incremental-checkpoints.md): A snapshot is compressed blocks that are named by their hashes, and a holder is sent only those that have changed.
 - [light-checkpoints](light-checkpoints.md): A snapshot has no inbox if the engine finds that the messages follow from the values, and programs declare nothing.
-- [fragment-connections](fragment-connections.md): A few threads serve all fragments. Lasting connections would halve their cost, but break the bound on a worker's connections.
+- [fragment-connections](fragment-connections.md): A few threads serve all fragments. A wide code keeps up to 128 connections from one checkpoint to the next.
+- [checkpoint-roofline](checkpoint-roofline.md): A checkpoint cost the worker more than a superstep, in fresh pages, small writes, handshakes and new inodes. The budget now counts protection.
 - [checkpoints-at-width](checkpoints-at-width.md): What grows badly with a code over 100 machines, and with 65,000 partitions.
 - [recovery-in-proportion](recovery-in-proportion.md): Where a recovery's seconds go. A loss while writing needs no edges, and plans are made cheaper rather than kept.
 - [after-a-loss](after-a-loss.md): A new attempt keeps the last one's pages, a rebuild skips most of the spools, and an attempt that only writes plans no slots.

@@ -2,7 +2,7 @@
 
 **Problem.** Each fragment had its own TLS connection, and a thread at its target until it was synced. That is 79,200 of each for one checkpoint on 800 workers, and 400 workers used up one host's process ids.
 
-**Outcome.** The threads are bounded, and the handshakes are not. A worker serves all callers from a pool of five threads. A connection is a state machine that has a thread only while bytes are ready, so a frozen caller takes none.
+**Outcome.** The threads are bounded, and [since the last section](#a-wide-code-now-keeps-its-connections) so are a wide code's handshakes. A worker serves all callers from a pool of five threads. A connection is a state machine that has a thread only while bytes are ready, so a frozen caller takes none.
 Threads that a hung disk keeps are replaced. Each fragment still has a connection of its own, and a thread for its greeting.
 
 `5819b698` also kept each connection for the next checkpoint, and was taken out. With 101 workers one held 49, against the bound of 4√N that
@@ -36,3 +36,11 @@ The peak is higher in the table too, since the pool's threads linger for a secon
 
 On that disk the new version first took more processor time, 2.8 to 4.4 s against 1.6 to 1.7, and in a later pair 2.6 against 3.2. We suspected a loop in the pool. A profile of that pair showed both
 versions in ext4, mostly looking for a free inode and waiting for a folder's lock, on a disk that other programs used heavily. A quiet disk, and more than 64 workers, were not measured.
+
+## A wide code now keeps its connections
+
+[A profile](checkpoint-roofline.md) put a connection at 1.4 ms for its two ends, which is twice our estimate, and more than its small fragment costs. So a code of over 16 fragments, which only a cluster of over 16 machines has,
+keeps each connection for the next checkpoint. The bound is the group's width and not 4√N: a worker keeps at most 128, and is called by about as many, however large the cluster is. They take no thread, and 160 KiB for both ends.
+
+A worker closes them after 45 idle seconds, or when it keeps no file, and keeps fewer if its memory is short. A connection that has ended is replaced at once, and one that is only late is not. The workers of one host keep none, so they still hold at most 4√N.
+Sharing connections between a machine's workers was not built. It would copy each fragment once more, to save only idle sockets.
