@@ -15,7 +15,8 @@ use lockstep_store::bundle::{BundleReader, Source};
 use lockstep_store::{Pace, Store};
 
 use crate::coding::Striping;
-use crate::disk::{FileReader, Files, KeptFile, Reading};
+use crate::disk::writer::Reading;
+use crate::disk::{FileReader, Files, KeptFile};
 use crate::fetch::Fetcher;
 use crate::net::client::{FileClient, call_each};
 use crate::net::lasting::LastingConnections;

@@ -6,13 +6,14 @@
 //!
 //! Invariant: a look at a file finds it sound, lost or neither, and only an order or a proof of its loss deletes it.
 
+mod buffers;
 mod directory;
 mod doubts;
 mod pages;
 mod reuse;
 mod scan;
 mod space;
-mod writer;
+pub(crate) mod writer;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -27,13 +28,11 @@ use lockstep_protocol::{FileName, Reached};
 use lockstep_store::start_thread;
 use parking_lot::{Mutex, MutexGuard};
 
+use self::buffers::Buffers;
 pub use self::directory::Location;
 pub(crate) use self::pages::{PAGE_BYTES, Trailer};
-use self::space::{Blob, BlobWriter, Space};
-use self::writer::Buffers;
-pub(crate) use self::writer::{FileWriter, Reading};
+use self::space::{Blob, Space};
 use crate::keeper::{DiskRoom, Event};
-use crate::placement::is_wide;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -111,17 +110,6 @@ impl Files {
     fn index_with(&self, file: &Arc<KeptFile>) -> Option<MutexGuard<'_, Index>> {
         let index = self.index.lock();
         index.get(&file.trailer.name).is_some_and(|kept| Arc::ptr_eq(kept, file)).then_some(index)
-    }
-
-    /// Starts a file, which nobody sees until it is given to [`Files::keep`].
-    pub fn create(self: &Arc<Self>, name: FileName, reading: Reading) -> io::Result<FileWriter> {
-        let fragment = name.fragment.map_or(String::new(), |it| format!("-fragment{}", it.index));
-        let stem = format!("{}{fragment}", name.segment);
-        let is_one_of_many = name.fragment.is_some_and(|it| is_wide(it.code));
-        let reused = if reading == Reading::Soon { self.reuse(name, &stem) } else { None };
-        let blob = reused.map_or_else(|| BlobWriter::create(&self.space, &stem, is_one_of_many), Ok);
-        let blob = blob.inspect_err(|error| self.refuse(error))?;
-        Ok(FileWriter::new(self.clone(), name, reading, blob))
     }
 
     fn refuse(&self, error: &io::Error) {

@@ -7,46 +7,11 @@ use std::io;
 use std::sync::Arc;
 
 use lockstep_protocol::FileName;
-use parking_lot::Mutex;
 
+use super::buffers::BATCH_BYTES;
 use super::space::{BLOCK_BYTES, BlobWriter};
 use super::{Files, KeptFile, PAGE_BYTES, Trailer, pages};
-
-const BATCH_BYTES: usize = 256 << 10;
-
-/// A buffer has room for a batch at an aligned address, and for the page that completes it with its checksum and a trailer.
-const BUFFER_BYTES: usize = BATCH_BYTES + PAGE_BYTES + 2 * BLOCK_BYTES;
-
-/// A worker has at most this many buffers. Further writers write one page at a time.
-const MOST_BUFFERS: usize = 12;
-
-/// The buffers that a worker's writers use in turn.
-#[derive(Default)]
-pub(super) struct Buffers(Mutex<Stock>);
-
-#[derive(Default)]
-struct Stock {
-    idle: Vec<Vec<u8>>,
-    lent: usize,
-}
-
-impl Buffers {
-    fn lend(&self) -> Option<Vec<u8>> {
-        let mut stock = Some(self.0.lock()).filter(|stock| stock.lent < MOST_BUFFERS)?;
-        stock.lent += 1;
-        Some(stock.idle.pop().unwrap_or_else(|| Vec::with_capacity(BUFFER_BYTES)))
-    }
-
-    fn take_back(&self, buffer: Vec<u8>) {
-        let mut stock = self.0.lock();
-        stock.lent -= 1;
-        stock.idle.push(buffer);
-    }
-
-    pub fn free_idle(&self) {
-        self.0.lock().idle.clear();
-    }
-}
+use crate::placement::is_wide;
 
 /// Whether a file is expected to be read.
 #[derive(Clone, Copy, PartialEq)]
@@ -69,7 +34,7 @@ struct Buffer {
     /// From `start` on, these are the bytes that the blob has yet to get.
     bytes: Vec<u8>,
     start: usize,
-    /// Whether this is one of the worker's [`Buffers`]. Any other holds one page.
+    /// Whether this is one of the worker's [large buffers](super::buffers). Any other holds one page.
     is_lent: bool,
 }
 
@@ -104,8 +69,21 @@ impl Drop for Buffer {
     }
 }
 
+impl Files {
+    /// Starts a file, which nobody sees until it is given to [`Files::keep`].
+    pub fn create(self: &Arc<Self>, name: FileName, reading: Reading) -> io::Result<FileWriter> {
+        let fragment = name.fragment.map_or(String::new(), |it| format!("-fragment{}", it.index));
+        let stem = format!("{}{fragment}", name.segment);
+        let is_one_of_many = name.fragment.is_some_and(|it| is_wide(it.code));
+        let reused = if reading == Reading::Soon { self.reuse(name, &stem) } else { None };
+        let blob = reused.map_or_else(|| BlobWriter::create(&self.space, &stem, is_one_of_many), Ok);
+        let blob = blob.inspect_err(|error| self.refuse(error))?;
+        Ok(FileWriter::new(self.clone(), name, reading, blob))
+    }
+}
+
 impl FileWriter {
-    pub(super) fn new(files: Arc<Files>, name: FileName, reading: Reading, blob: BlobWriter) -> FileWriter {
+    fn new(files: Arc<Files>, name: FileName, reading: Reading, blob: BlobWriter) -> FileWriter {
         let buffer = Buffer { files, bytes: Vec::new(), start: 0, is_lent: false };
         FileWriter { name, reading, blob, buffer, content_bytes: 0 }
     }

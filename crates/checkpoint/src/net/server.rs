@@ -9,7 +9,8 @@ use std::sync::Arc;
 use lockstep_protocol::{FileName, channel};
 
 use super::{FileReply, FileRequest, LENGTH_BYTES, end_chunks, nonsense, receive, send_chunks};
-use crate::disk::{FileReader, FileWriter, Files, PAGE_BYTES, Reading};
+use crate::disk::writer::{FileWriter, Reading};
+use crate::disk::{FileReader, Files, PAGE_BYTES};
 use crate::keeper::Event;
 
 pub(crate) struct Session {
