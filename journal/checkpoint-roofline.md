@@ -63,9 +63,11 @@ where it held up the sync. Between checkpoints the disk has one more segment and
 
 ## The budget
 
-The budget of 8% now covers the stop and a sixth of the protection's time, as Young's interval already did. The lesser of the last two protections counts, since the first makes the connections and a fault can hold one up.
-By arithmetic, Young's interval is still the longer one in the main job while a protection takes under 4 s, and under 7 s after the first loss. **It does lengthen the interval where protection is slow.** With 15 s for each protection, a job of 100 s gets 33 s where it got 18,
-and a loss costs that much more. The sixth is still [a guess](protection-first.md). On eight machines the delay was nearer a third of the protection's time before these changes.
+Until a job's first failure, the budget of 8% now covers the stop and a sixth of the protection's time, as Young's interval already did. The lesser of the last two protections counts, since the first makes the connections and a fault can hold one up.
+**That lengthens the interval where protection is slow,** and so makes a first loss dearer there. With 15 s for each protection, a job of 100 s gets 33 s where it got 18.
+
+We first counted it after failures too. The main job on eight machines then had 8.3 to 8.6 s between checkpoints, where the budget and Young's interval are about equal, and redid 18 supersteps against 9. Most of that was where the kills fell.
+But losses must get no dearer, so a job that has failed keeps the old budget, and its intervals are no longer than they were. The sixth is still [a guess](protection-first.md).
 
 ## What failed or was left
 

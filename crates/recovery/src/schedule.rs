@@ -5,7 +5,8 @@
 //! remains. A young job overrates its failures by that, so checkpoints also keep to a budget, which grows with each failure.
 //!
 //! A checkpoint stops the members while they write it, and then slows their supersteps while the workers protect it.
-//! Young's interval and the budget go by both.
+//! Young's interval goes by both, and so does the budget until the first failure. From then on the budget covers only the stop,
+//! so that a slow protection does not make further losses dearer.
 //!
 //! The interval does not count on a [replay](crate::replay), since a longer one would need more fresh pages for the log.
 
@@ -79,7 +80,8 @@ impl Schedule {
         let between_failures = (now + ahead) / self.failures.max(ASSUMED_FAILURES);
         let young =
             Duration::from_secs_f64((2.0 * cost.as_secs_f64() * between_failures.as_secs_f64()).sqrt());
-        let interval = young.max(cost.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
+        let budgeted = if self.failures == 0 { cost } else { stop };
+        let interval = young.max(budgeted.div_f64(BUDGET + BUDGET_A_FAILURE * f64::from(self.failures)));
         now >= saved_at + interval && remaining.is_none_or(|remaining| remaining > interval / 2)
     }
 
@@ -134,6 +136,14 @@ mod tests {
         let interval =
             |protection| (0..).find(|it| schedule.is_due(seconds(100 + it), None, Some(seconds(protection))));
         assert_eq!([0, 3, 15, 600].map(interval), [4, 9, 33, 33].map(Some));
+    }
+
+    #[test]
+    fn after_a_failure_a_slow_protection_counts_only_for_youngs_interval() {
+        let (mut schedule, seconds) = (Schedule::default(), Duration::from_secs);
+        schedule.begin_attempt(seconds(20), 1, false, 5_000_000);
+        schedule.count_checkpoint(seconds(100), Duration::from_millis(100));
+        assert_eq!((0..).find(|it| schedule.is_due(seconds(100 + it), None, Some(seconds(15)))), Some(18));
     }
 
     #[test]
