@@ -115,22 +115,20 @@ fn with_too_few_fragments_left_the_graph_is_renumbered_again() {
 
 #[test]
 fn a_loss_during_the_search_for_communities_keeps_its_finished_steps_and_the_bits_of_pagerank() {
-    let (marked, resumed) = ("fragments of the labels", "goes on from the labels that it has kept");
-    let has_logged = |rig: &NetworkRig, words: &str| rig.logs().values().any(|log| log.contains(words));
-    side_by_side([false, true], |is_in_shuffle| {
+    let times_logged =
+        |rig: &NetworkRig, words| rig.logs().values().map(|it| it.matches(words).count()).sum::<usize>();
+    // The second mark shows that all have kept the first.
+    let cases = [("fragments of the labels", 2, false), ("have moved to their communities", 1, true)];
+    side_by_side(cases, |(words, times, has_sections)| {
         let mut rig = start_without_saving(&hashed_crawl(), 5);
         let mut job = rig.submit("job", PAGERANK, [4, 4], "");
-        let marks = || rig.logs().values().map(|log| log.matches(marked).count()).sum::<usize>();
-        // The second mark shows that all have kept the first.
-        let before = match is_in_shuffle {
-            false => job.advance_by(8192, |_| marks() >= 2),
-            true => job.step_until(8192, |status| status.phases.shuffle > 0.0),
-        };
+        let has_come = || times_logged(&rig, words) >= times;
+        let before = job.creep_until(|_| if has_come() { 0 } else { 4096 }, |_| has_come());
         assert_eq!(before.state, JobState::Loading);
         rig.lose_with_disks(&[&before.workers[1].name]);
         job.finish_with_the_same_bits();
-        assert!(has_logged(&rig, resumed));
-        assert!(!is_in_shuffle || has_logged(&rig, "have kept sections"));
+        assert!(times_logged(&rig, "goes on from the labels that it has kept") > 0);
+        assert!(!has_sections || times_logged(&rig, "have kept sections") > 0);
     });
 }
 

@@ -131,6 +131,9 @@ fn move_to_sections(
                 .zip(&sections)
                 .for_each(|(&home, it)| finished.sections.put(home, origin, it.clone()));
         }
+        if all_to_all.mesh.rank().index() == 0 {
+            tracing::info!("the edges have moved to their communities");
+        }
         Ok((origin, sections))
     };
     if !are_scattered(all_to_all.mesh, original.share)? {
