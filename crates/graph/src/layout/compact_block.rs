@@ -74,7 +74,7 @@ mod tests {
     fn a_graph_with_locality_comes_back_from_a_form_that_is_a_quarter_smaller() {
         let random =
             |nth: u64| nth.wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(32).wrapping_mul(nth | 1) >> 30;
-        let target = |nth: u64| if nth % 4 == 0 { random(nth) } else { nth / 8 + random(nth) % 40 };
+        let target = |nth: u64| if nth.is_multiple_of(4) { random(nth) } else { nth / 8 + random(nth) % 40 };
         let (sources, targets) = (0..600_000).map(|nth| (nth / 8, target(nth))).unzip();
         let graph = Chunk { sources, targets, ..Chunk::default() };
         let partition = Alone::build(&graph, &Alone::cut(&graph, 64, 1, true)).remove(0);
