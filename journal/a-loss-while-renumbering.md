@@ -45,6 +45,9 @@ One of 16 members was lost in a test, on 360,000 links in 64 homes. The figures 
 **Halfway it meets the aim, and late in the move it does not.** By the first table, a loss in the last sweeps repeats about 22% of the time, and one at the end of the move about 30%. Those two are estimates.
 The marks alone would repeat 37% and more in the sweeps, which is why the runs are kept too. The sections alone take a loss at the end from an estimated 60% to 32.
 
+**On eight separate machines,** one was killed just after the first mark, 29 s into a search of 74. The other seven were back at that mark after about 21 s, which includes reading the lost splits.
+That is a quarter of the 85 s that a whole search should take on seven. The load took 133 s, against 104 without the loss. Each is one run.
+
 **The cost.** The three marks took 0.2 s of a search of 13.1 s, on eight workers that were named as four machines, in a test build on a busy host. The kept runs take about 3 bytes an edge during the sweeps, and the sections' names about 1.4 until the shuffle ends.
 
 **A wrong guess.** The first test counted work as the progress bar does. That gives the steps between the sampling and the sweeps 40% where they take 14, so it hid most of what keeping the runs gains.

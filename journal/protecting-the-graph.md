@@ -76,9 +76,12 @@ In the census a holder sends 99 frames of 16 names, and a first load has none. S
 | Form | Share of the saved size | Speed |
 |---|--:|---|
 | Compact, on 67 million links with ids of 22 bits | 74% | Coding it all took 0.2 s on 16 workers and 8 cores |
-| The same with ids of 33 bits, estimated | 65% | That makes 14 s of the 21 on 100 machines |
+| The same with ids of 33 bits, estimated | 65% | That would make 14 s of the 21 on 100 machines |
 | The saved form under `zstd -1`, on a prepared file | 80% | 300 MB/s, and a new dependency |
 | Under `zstd --fast=1` | 86% | 950 MB/s |
+
+On the eight machines, the compact form was 19.2 GB of fragments, and their coding took 11.0 s of a job of 182. **That was no quicker than before,** since a machine now sent only about 220 MB/s, with half of the cores idle.
+Each version ran once, an hour apart, so the hosts may explain it. A machine that froze at superstep 25 cost 10.2 s, of which decoding took 2.9 where the store had taken 5.7.
 
 **What it cost on one host.** Eight workers ranked 33 million links with hashed ids in fetch order, in a test build, taking turns with `--checkpoint-every 0`, which codes nothing. The host's load was 150 to 250 on 32 cores, so only the proportions say anything.
 The graph has 123 MB. Its coding is lost in the noise of the build, and the two together took under a tenth of the renumbering. The peaks also include the checkpoints and the graph's upload.
