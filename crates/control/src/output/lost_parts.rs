@@ -2,7 +2,7 @@
 //!
 //! Invariant: no commit can name a part that is freed. Only the newest attempt of a log is ever committed, so that stays true however late
 //! a zombie deletes them. Another log may have committed an earlier attempt: one that was lost in a restore, or that of the store which this
-//! one is a copy of. So nothing is freed of a copied job, or beside the [staged copy](super::lost_commit) of any commit.
+//! one is a copy of. So nothing is freed of a copied or restored job, or beside the [staged copy](super::lost_commit) of any commit.
 
 use lockstep_store::Error;
 use lockstep_store::outputs::{MOST_NAMES, tries_prefix};
@@ -14,7 +14,7 @@ use crate::ledger::JobRecord;
 
 /// Nothing waits for it, since whatever it leaves goes with the staging at the job's end.
 pub(crate) fn start_freeing(io: &Io, record: &JobRecord) -> Option<Task<Result<(), Error>>> {
-    if record.earlier_attempts.is_empty() || record.is_copied {
+    if record.earlier_attempts.is_empty() || record.is_copied || record.is_shared() {
         return None;
     }
     let (output, key) = (Output::of(record), record.key);

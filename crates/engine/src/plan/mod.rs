@@ -6,6 +6,7 @@
 //! After a loss or a move the members keep their plans where they can, and add the partitions that they gain as guests (`guests.rs`).
 
 mod census;
+mod division;
 mod exchange;
 pub(crate) mod guests;
 mod home;

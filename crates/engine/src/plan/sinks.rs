@@ -15,12 +15,11 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::lanes;
-use super::shard::{SinkDegrees, Sinks};
-use crate::dense::lane::{Division, Masks, mask_from};
+use super::shard::SinkDegrees;
+use crate::dense::lane::{Masks, mask_from};
 use crate::dense::receive_map::RunMasks;
 use crate::dense::stripe::Tile;
-use crate::{Error, PageBuffer, PageKind, Pager, Plan, ReadAhead, Result, Shard, bits, frames, parallel_map};
+use crate::{Error, PageBuffer, PageKind, Pager, ReadAhead, Result, Shard, bits, frames, parallel_map};
 
 /// Dividing a plan takes about as long as two dense supersteps. It is done if it saves the work of this many.
 const LEAST_SAVED_SUPERSTEPS: f64 = 3.0;
@@ -33,8 +32,8 @@ type Replies = (PartitionId, RunMasks);
 /// What a member has found out about the sinks of its shards. Each list has an item for each shard.
 #[derive(Default)]
 pub(super) struct Found {
-    sinks: Vec<Vec<u64>>,
-    firsts: Vec<Option<u64>>,
+    pub sinks: Vec<Vec<u64>>,
+    pub firsts: Vec<Option<u64>>,
     to_senders: Vec<Replies>,
 }
 
@@ -110,54 +109,8 @@ impl Found {
     }
 }
 
-impl Plan {
-    /// Gives sinks their own lane, by the `masks` that the owners have [replied](Found::reply) with. All members call this together, and
-    /// say alike whether relays combine any tape of this plan.
-    pub(super) fn divide(
-        &mut self,
-        mesh: &Mesh,
-        (Found { sinks, firsts, .. }, mut masks): (Found, Masks),
-        any_sink: u64,
-        is_combined: bool,
-    ) -> Result<()> {
-        let to_row = self.relay_buffers.divide(&masks, &self.pager)?;
-        if is_combined && (2..mesh.members()).contains(&mesh.routes().rows()) {
-            masks.extend(exchange(mesh, to_row, (), |(), ()| ())?.0);
-        }
-        self.home.iter_mut().try_for_each(|home| home.sent_lists.divide(&masks))?;
-        let mut sink_waves = Vec::new();
-        for wave in std::mem::take(&mut self.waves) {
-            mesh.interrupt().check()?;
-            let [main, to_sinks] = lanes::divide(wave, &masks, &self.pager)?;
-            self.waves.push(main);
-            sink_waves.push(to_sinks);
-        }
-        self.main_waves = self.waves.len();
-        self.waves.extend(sink_waves);
-
-        let mut tiles = vec![Vec::new(); self.shards.len()];
-        self.waves[self.main_waves..]
-            .iter()
-            .flat_map(|wave| wave.all_tiles())
-            .for_each(|tile| tiles[tile.shard as usize].push(tile));
-        let shards = self.shards.iter_mut().zip(tiles).zip(sinks.into_iter().zip(firsts));
-        parallel_map(shards, |(), ((shard, tiles), (vertices, first))| {
-            let division = Division::of_vertices(&vertices, shard.ids.len());
-            let ([main, receive_maps], _) = shard.receive_maps.divide(&division, &self.pager)?;
-            let reached = Vec::from_iter(shard.reached.iter().zip(&vertices).map(|(all, sinks)| all & sinks));
-            shard.reached.iter_mut().zip(&vertices).for_each(|(all, sinks)| *all &= !sinks);
-            let degrees = SinkDegrees::count(shard, &tiles, &self.pager)?;
-            let addressee = first.unwrap_or(any_sink);
-            (shard.receive_maps, shard.sinks) =
-                (main, Some(Sinks { vertices, receive_maps, reached, degrees, addressee, any_sink }));
-            Ok(())
-        })
-        .map(drop)
-    }
-}
-
 /// Runs one round, and returns the replies that this member has received, and all members' notes merged.
-fn exchange<T: Serialize + DeserializeOwned>(
+pub(super) fn exchange<T: Serialize + DeserializeOwned>(
     mesh: &Mesh,
     replies: Vec<Replies>,
     note: T,
@@ -186,7 +139,7 @@ fn exchange<T: Serialize + DeserializeOwned>(
 
 impl SinkDegrees {
     /// The `tiles` have all of the shard's edges to sinks.
-    fn count(shard: &Shard, tiles: &[&Tile], pager: &Arc<Pager>) -> Result<SinkDegrees> {
+    pub(super) fn count(shard: &Shard, tiles: &[&Tile], pager: &Arc<Pager>) -> Result<SinkDegrees> {
         let (mut degrees, mut buffer, mut sum) =
             (vec![0u32; shard.partition.sender_count], PageBuffer::default(), 0);
         let ahead = ReadAhead::new(tiles.iter().map(|tile| tile.edges.page()));

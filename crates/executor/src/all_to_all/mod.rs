@@ -139,6 +139,11 @@ impl<'a> AllToAll<'a> {
         self.map([()], |()| (self.has_room)(bytes).then_some(()).ok_or(Stop::NoRoom)).map(drop)
     }
 
+    /// Whether this member has been refused memory. The others learn of that in the next step at the latest.
+    pub fn is_short(&self) -> bool {
+        self.is_short.load(Relaxed)
+    }
+
     /// A step in which nothing is sent.
     pub fn map<T: Send, U: Send>(
         &self,

@@ -46,8 +46,14 @@ impl Loader {
         };
         let begun = Instant::now();
         // A spool saves the reading of one split, and the fragments the whole load.
-        let Sent { coded, repaired, bytes } =
-            protection.protect(&sizes, &put, &|| self.evictor.evict_spool())?;
+        let evict = || {
+            let has_evicted = self.evictor.evict_spool();
+            if has_evicted {
+                tracing::info!("a spool has given way to fragments of the graph");
+            }
+            has_evicted
+        };
+        let Sent { coded, repaired, bytes } = protection.protect(&sizes, &put, &evict)?;
         if bytes > 0 && assignment.mesh.rank() == Rank(0) {
             let seconds = begun.elapsed().as_secs_f64();
             tracing::info!(

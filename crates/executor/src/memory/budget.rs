@@ -23,8 +23,8 @@ pub(super) const MIB: u64 = 1 << 20;
 /// The worker, the executor's code, the least buffers of the mesh, the queues of the store, and about 2 MiB for TLS.
 pub(super) const BASE_BYTES: u64 = 32 * MIB;
 pub(super) const THREAD_BYTES: u64 = Footprint::THREAD_BYTES;
-/// What a thread holds while it reads from a bucket: a request's worth of each column, and its pages.
-const BUCKET_READER_BYTES: u64 = 32 * MIB;
+/// What a thread holds while it reads from a bucket: a request's worth of each column and of the file's end, and its pages.
+const BUCKET_READER_BYTES: u64 = 40 * MIB;
 /// With fewer, 100 ms to the first byte leave a core's 100 MB/s idle.
 const BUCKET_READERS_A_THREAD: u64 = 4;
 /// The mesh may take this share of the memory that a stage leaves over. Larger buffers let it overlap more.

@@ -12,6 +12,7 @@ use super::admission::refuse;
 use super::estimate::{Estimate, MOST_EDGES_A_ROW, hub_degree_bytes};
 use super::need::bins;
 use super::pool::POOL;
+use super::system;
 use crate::load::Survey;
 use crate::member::Assignment;
 
@@ -79,7 +80,7 @@ impl Budget {
     /// its pages.
     pub fn open_pool_for(&self, edges: u64) {
         if self.is_ample_for(edges) && !self.is_interpreted {
-            POOL.open((self.limit_bytes / POOL_SHARE_OF_LIMIT) as usize);
+            system::open_pool((self.limit_bytes / POOL_SHARE_OF_LIMIT) as usize);
         }
     }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use lockstep_engine::children;
+use rustix::process::{Resource, getrlimit};
 
 use super::files;
 use super::pool::POOL;
@@ -86,6 +87,17 @@ pub fn reusing_freed_memory<T>(stage: impl FnOnce() -> T) -> T {
     let outcome = stage();
     free_heap_eagerly();
     outcome
+}
+
+/// Opens the [pool](super::pool), unless the process has come near its limit. The pool maps far more addresses than it uses, so it also
+/// stays shut where the system counts those as memory.
+pub(super) fn open_pool(most_bytes: usize) {
+    let is_strict =
+        std::fs::read_to_string("/proc/sys/vm/overcommit_memory").is_ok_and(|it| it.trim() == "2");
+    let has_limit = [Resource::As, Resource::Data].into_iter().any(|it| getrlimit(it).current.is_some());
+    if !(is_strict || has_limit || IS_NEAR_LIMIT.load(Ordering::Relaxed)) {
+        POOL.open(most_bytes);
+    }
 }
 
 /// Makes the allocator return freed memory at once, for a process that has come near its limit. From now on it frees eagerly in every stage, and its arenas keep next to nothing.

@@ -32,7 +32,7 @@ pub fn order(edges: &[u64], vertices: &[u64], is_interleaved: bool) -> Vec<usize
     order
 }
 
-/// Returns what [`order`] does for so many `ranges` that are alike.
+/// Returns what `order` does for so many `ranges` that are alike.
 pub fn even_order(ranges: usize, is_interleaved: bool) -> Vec<usize> {
     let mut order = Vec::from_iter(0..ranges);
     order.sort_by_key(|&range| if is_interleaved { range * 2 % ranges } else { range });

@@ -158,8 +158,10 @@ fn spools_that_fill_the_scratch_space_give_way_to_fragments() {
     let mut job = rig.submit("job", PAGERANK, [2, 4], "");
     let before = advance_to_supersteps(&job);
     assert!(before.workers.iter().all(|it| it.peak_scratch_bytes > 1900 << 10), "{before:?}");
+    assert!(rig.logs().values().any(|log| log.contains("a spool has given way to fragments")));
     rig.lose_with_disks(&[&before.workers[1].name]);
     assert_eq!(work_of_loading(&job.finish()), work_of_loading(&before));
+    assert!(has_decoded(&rig));
 }
 
 /// A checkpoint survives this. See journal/bugs/one-loss-renumbers-the-whole-graph-again.md.

@@ -54,8 +54,9 @@ pub struct Marks<'a> {
 }
 
 impl<'a> Keeping<'a> {
-    pub(super) fn cache(self) -> Option<&'a Finished> {
-        self.is_caching.then_some(self.finished)
+    /// A member that has run short of memory keeps nothing, since it may have dropped some of what the last step delivered.
+    pub(super) fn cache(self, all_to_all: &AllToAll) -> Option<&'a Finished> {
+        (self.is_caching && !all_to_all.is_short()).then_some(self.finished)
     }
 
     fn after(self, sweeps: u64) -> Protection<'a> {

@@ -67,7 +67,7 @@ pub fn find(all_to_all: &AllToAll, original: Original) -> Result<Found<'static>,
                 (Arc::new(edges), Arc::new(names))
             }
         };
-        if let Some(finished) = original.keeping.and_then(Keeping::cache) {
+        if let Some(finished) = original.keeping.and_then(|it| it.cache(all_to_all)) {
             all_to_all.admit(names.all.len() as u64 * 9)?;
             finished.sections.put(home, labels, Section::Numbered(edges.clone(), names.clone()));
         }
@@ -124,7 +124,7 @@ fn move_to_sections(
         let sections =
             own.into_iter().zip(moved).map(|(kept, it)| kept.unwrap_or_else(|| Section::Moved(it.into())));
         let sections = Vec::from_iter(sections);
-        if let Some(finished) = keeping.and_then(Keeping::cache) {
+        if let Some(finished) = keeping.and_then(|it| it.cache(all_to_all)) {
             all_to_all
                 .own
                 .iter()
@@ -168,7 +168,7 @@ fn sample_links(
     let sampled = links::sample(all_to_all, fingerprints, (share, lots), popular)?;
     let runs =
         Vec::from_iter(sampled.into_iter().zip(own).map(|(it, earlier)| Runs { asking: it.into(), earlier }));
-    if let Some(finished) = keeping.and_then(Keeping::cache) {
+    if let Some(finished) = keeping.and_then(|it| it.cache(all_to_all)) {
         let fresh = all_to_all.own.iter().zip(&runs).filter(|it| is_missing[*it.0]);
         fresh.for_each(|(&home, it)| finished.runs.put(home, origin, it.asking.clone()));
     }

@@ -1,6 +1,7 @@
 //! A search for communities that is broken off goes on from its finished steps, and comes to the same ids.
 
 use lockstep_protocol::Attempt;
+use parking_lot::Mutex;
 
 use super::*;
 use crate::fragments::Fragments;
@@ -18,12 +19,17 @@ struct Job<'a> {
     members: Vec<(u32, Fragments, Finished)>,
     attempt: u32,
     is_caching: bool,
+    /// The first member is refused this request for memory, counted from its attempt's start.
+    refused_request: Option<u64>,
+    /// For each step of the last attempt, its records, and how many requests that member had made at its end.
+    steps: Mutex<Vec<(u64, u64)>>,
 }
 
 impl Job<'_> {
     fn new(splits: &[Chunk]) -> Job<'_> {
         let members = (0..MEMBERS).map(|it| (it, Fragments::new(std::env::temp_dir()), Finished::default()));
-        Job { splits, members: members.collect(), attempt: 0, is_caching: true }
+        let steps = Mutex::default();
+        Job { splits, members: members.collect(), attempt: 0, is_caching: true, refused_request: None, steps }
     }
 
     /// The survivors share what a lost member had.
@@ -35,6 +41,7 @@ impl Job<'_> {
     /// Runs an attempt until the members have sent each other `most_bytes`, and returns how many they have.
     fn run(&mut self, most_bytes: u64) -> (u64, Option<Answer>) {
         self.attempt += 1;
+        self.steps.lock().clear();
         let owners = Vec::from_iter((0..HOMES as usize).map(|home| self.owner_of(home)));
         let (machines, sent) = (Vec::from_iter(self.members.iter().map(|it| it.0)), AtomicU64::new(0));
         let answers =
@@ -42,7 +49,13 @@ impl Job<'_> {
                 let (mesh, is_caching) = (&assignment.mesh, self.is_caching);
                 let (_, fragments, finished) = &self.members[mesh.rank().index()];
                 let keeping = Some(Keeping { assignment, budget, fragments, input: 1, finished, is_caching });
-                let on_step = |_| {
+                let (requests, is_first) = (AtomicU64::new(0), mesh.rank() == Rank(0));
+                let has_room =
+                    |_| !is_first || self.refused_request != Some(requests.fetch_add(1, Ordering::Relaxed));
+                let on_step = |records| {
+                    if is_first {
+                        self.steps.lock().push((records, requests.load(Ordering::Relaxed)));
+                    }
                     let bytes = all.iter().map(|it| it.mesh.sent_bytes()).sum();
                     sent.fetch_max(bytes, Ordering::Relaxed);
                     if bytes > most_bytes {
@@ -52,12 +65,13 @@ impl Job<'_> {
                 let own =
                     Vec::from_iter((0..self.splits.len()).filter(|&it| self.owner_of(it) == mesh.rank()));
                 let share = Share { splits: &own, replay: &|split, take| take(&self.splits[split]) };
-                let all_to_all = AllToAll::new(mesh, &owners, &|_| true, &on_step);
+                let all_to_all = AllToAll::new(mesh, &owners, &has_room, &on_step);
                 let search =
                     || find(&all_to_all, Original { keeping, ..original(share, self.splits) }, Communities);
                 rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap().install(|| {
-                    let found =
-                        search().map_err(|stop| assert_eq!(stop, Stop::Failed(Error::Interrupted))).ok()?;
+                    let expected =
+                        self.refused_request.map_or(Stop::Failed(Error::Interrupted), |_| Stop::NoRoom);
+                    let found = search().map_err(|stop| assert_eq!(stop, expected)).ok()?;
                     Some((found.renumbering, digest_of_edges(found.share.as_share())))
                 })
             });
@@ -136,5 +150,21 @@ fn any_series_of_losses_and_evictions_leaves_the_ids_as_they_are() {
             }
         }
         assert_eq!(job.run(u64::MAX).1, expected, "seed {seed}");
+    }
+}
+
+/// A step's last request is for a frame, which most often arrives after the member has told the others that it had room.
+#[test]
+fn a_step_whose_last_frame_found_no_room_is_not_kept() {
+    let splits = in_splits(scrambled(crawl(6000)));
+    let mut whole = Job::new(&splits);
+    let (_, expected) = whole.run(u64::MAX);
+    let mut steps = whole.steps.into_inner();
+    steps.sort_by_key(|&(records, _)| std::cmp::Reverse(records));
+    for &(_, requests) in &steps[..6] {
+        let mut job = Job { refused_request: Some(requests - 1), ..Job::new(&splits) };
+        job.run(u64::MAX);
+        job.refused_request = None;
+        assert_eq!(job.run(u64::MAX).1, expected, "request {requests}");
     }
 }
