@@ -94,3 +94,14 @@ def executors(worker: Process) -> list[Path]:
         with suppress(OSError):
             found += [Path("/proc", pid) for pid in children.read_text().split()]
     return found
+
+
+def kill(worker: Process) -> None:
+    worker.kill()
+    worker.wait()
+
+
+def output_bytes(words: str) -> int:
+    submit(words, "trial")
+    do("lockstep wait trial --store store")
+    return sum(part.stat().st_size for part in Path("trial").iterdir())

@@ -3,14 +3,15 @@
 import os
 import re
 import time
-from pathlib import Path
 from typing import Any
 
 import pytest
 from cases import (
     add_workers,
     hold_before,
+    kill,
     log,
+    output_bytes,
     promise_state,
     reach,
     start_cluster,
@@ -20,20 +21,9 @@ from cases import (
 from namespaces import Disk, Machine, Switch
 from namespaces import disk as disk
 from open_bugs import BrokenPromise, fails_on_request
-from sites import Process, Site, do, status
+from sites import Site, do, status
 from sites import site as site
 from support import wait_until
-
-
-def output_bytes(words: str) -> int:
-    submit(words, "trial")
-    do("lockstep wait trial --store store")
-    return sum(part.stat().st_size for part in Path("trial").iterdir())
-
-
-def kill(worker: Process) -> None:
-    worker.kill()
-    worker.wait()
 
 
 def finish_after_a_loss(site: Site, names: str, words: str, monkeypatch: pytest.MonkeyPatch) -> Any:
