@@ -351,6 +351,27 @@ fn a_joiner_stands_by_if_the_job_is_too_near_its_end_or_it_has_no_room() {
 }
 
 #[test]
+fn a_joiner_stands_by_unless_the_job_wins_back_the_transfer_of_its_share() {
+    for (build_time, moves) in [(SECOND, 1), (100 * SECOND, 0)] {
+        let mut world = World::with_workers(0);
+        world.begins_by_loading = true;
+        let mut job = ComputingJob::of(world.run_on_machines(4, 4, spec("out", 4)));
+        job.build_time = build_time;
+        job.run(build_time + 5 * SECOND);
+        let superstep = job.world.status().superstep;
+        job.world.checkpoint(superstep);
+        job.world.kill_worker(3);
+        job.run(build_time / 2 + 5 * SECOND);
+        // A fourth worker would save these supersteps 15 s.
+        job.last_superstep = Some(job.world.status().superstep + 500);
+        job.run(SECOND / 10);
+        job.world.add_worker();
+        job.run(3 * SECOND);
+        assert_eq!(job.world.status().moves, moves, "{build_time:?}");
+    }
+}
+
+#[test]
 fn a_worker_that_was_taken_for_lost_is_taken_back_at_once_but_later_each_further_time() {
     let mut job = ComputingJob::new(3, spec("out", 3));
     let absences = [(); 3].map(|()| {

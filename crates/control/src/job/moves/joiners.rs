@@ -12,6 +12,7 @@ use std::time::Duration;
 use lockstep_protocol::WorkerInfo;
 
 use super::balance::{self, MoveCandidate};
+use super::payoff::seconds_to_transfer;
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
 use crate::job::placement::{Exclusions, Placer};
@@ -60,8 +61,9 @@ impl Joiners {
         exclusions.evictions_of(worker).max(self.admissions.get(&worker.name).map_or(0, |it| *it))
     }
 
-    /// Returns the assignment that takes workers in now. They follow the members, which keep their ranks. `cost` is that of a move.
-    pub fn examine(&mut self, placer: &Placer, cost: Duration) -> Option<Assignment> {
+    /// Returns the assignment that takes workers in now. They follow the members, which keep their ranks. `cost` is that of a move
+    /// without its transfers, and `with_start` also has the slow supersteps that follow it.
+    pub fn examine(&mut self, placer: &Placer, cost: Duration, with_start: Duration) -> Option<Assignment> {
         let Placer { record, attempt, exclusions, context, .. } = *placer;
         let replacement = (record.started().workers as usize).saturating_sub(attempt.members().len());
         if replacement == 0 {
@@ -87,9 +89,13 @@ impl Joiners {
         let lost_seconds = best_gain * (superstep - *self.waiting_since.get_or_insert(superstep)) as f64;
         self.lost_relapses = lost_seconds / (context.config.failure_timeout + 2 * cost).as_secs_f64();
         // A job whose length is unknown is expected to run for as long again.
-        let pays =
-            |gain: f64| gain * attempt.supersteps_left().unwrap_or(superstep) as f64 > cost.as_secs_f64();
-        self.would_pay = weigh(&with_all, &|it| self.is_welcome(it, placer)).map(|(gain, ..)| pays(gain));
+        let pays = |gain: f64, candidates: &[MoveCandidate], quotas: &[u32]| {
+            let changed = candidates.iter().zip(quotas).map(|(it, quota)| quota.abs_diff(it.held)).max();
+            let price = with_start.as_secs_f64() + seconds_to_transfer(record, attempt, changed.unwrap_or(0));
+            gain * attempt.supersteps_left().unwrap_or(superstep) as f64 > price
+        };
+        self.would_pay = weigh(&with_all, &|it| self.is_welcome(it, placer))
+            .map(|(gain, _, candidates, quotas)| pays(gain, &candidates, &quotas));
 
         let may_take = |worker: &WorkerInfo| {
             !context.queue_position.is_blocked || context.membership.only_job(worker) == Some(&record.id)
@@ -99,7 +105,8 @@ impl Joiners {
         let gathering = cost.clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
         let are_gathered = candidates.len() == record.started().workers as usize
             || context.membership.arrivals_have_stopped(gathering);
-        (pays(gain) && are_gathered).then(|| balance::with_quotas(assignment, &candidates, &quotas))
+        (pays(gain, &candidates, &quotas) && are_gathered)
+            .then(|| balance::with_quotas(assignment, &candidates, &quotas))
     }
 }
 

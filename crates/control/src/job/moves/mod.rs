@@ -193,11 +193,11 @@ impl Mover {
         let anyone_leaves = attempt.leavers(context.membership).next().is_some();
         if self.order.is_none() && io.now() >= self.next_order && !anyone_leaves {
             let cost = self.cost(attempt);
-            let intake = self.joiners.examine(placer, cost).and_then(|assignment| {
+            let with_start = cost + pace.usual().unwrap_or_default() * SUPERSTEPS_LOST;
+            let intake = self.joiners.examine(placer, cost, with_start).and_then(|assignment| {
                 let reason = describe_workers(newcomers(attempt, &assignment), ["joins", "join"])?;
                 Some(Change { assignment, leavers: Vec::new(), reason })
             });
-            let with_start = cost + pace.usual().unwrap_or_default() * SUPERSTEPS_LOST;
             let by_speed =
                 || (!record.spec.repeatable).then(|| self.shares.examine(placer, with_start, budget))?;
             if let Some(change) = intake.or_else(by_speed) {

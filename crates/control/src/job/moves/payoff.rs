@@ -146,8 +146,7 @@ fn gain(window: &Window, effects: &[Effect]) -> f64 {
     (1.0 - next / present) * present.min(window.pace) * window.supersteps
 }
 
-/// Returns what a move takes beyond a plan. All wait for the member that gives or takes the most, which takes about as long for a
-/// partition as the load did once it had read. The reading itself is no guide, since it mostly waits for the store.
+/// Returns what a move takes beyond a plan. All wait for the member that gives or takes the most.
 fn transfer_seconds(&Placer { record, attempt, .. }: &Placer, next: &Assignment) -> f64 {
     let mut held = attempt.partition_counts().to_vec();
     let take = |(member, quota): (&MemberRecord, u32)| {
@@ -156,9 +155,15 @@ fn transfer_seconds(&Placer { record, attempt, .. }: &Placer, next: &Assignment)
     };
     let changed = next.members.iter().zip(next.partition_counts()).map(take).max().unwrap_or(0);
     let handed_over = held.into_iter().max().filter(|&it| it > 0 && !is_sooner_loaded(record, attempt));
+    seconds_to_transfer(record, attempt, changed + handed_over.unwrap_or(0))
+}
+
+/// Returns what a move takes beyond a plan, if no member gives or takes more than so many `partitions`. That takes about as long for each
+/// as the load did once it had read. The reading itself is no guide, since it mostly waits for the store.
+pub(super) fn seconds_to_transfer(record: &JobRecord, attempt: &LiveAttempt, partitions: u32) -> f64 {
     let share = f64::from(record.started().partitions) / f64::from(record.started().workers);
     let Phases { shuffle, build, plan, .. } = phases_of_job(record, attempt);
-    (f64::from(changed + handed_over.unwrap_or(0)) / share * (shuffle + build + plan) - plan).max(0.0)
+    (f64::from(partitions) / share * (shuffle + build + plan) - plan).max(0.0)
 }
 
 fn phases_of_job(record: &JobRecord, attempt: &LiveAttempt) -> Phases {
