@@ -35,9 +35,10 @@ impl Opened {
     }
 
     /// As [`Self::for_request`], for a file of several splits. In a bucket, one that is named as Parquet is opened by its footer,
-    /// which saves a request. The reader of its first split must then [check its start](Self::with_start_checked).
+    /// which saves a request unless a glance has all of it. The reader of its first split must then [check its start](Self::with_start_checked).
     fn for_splits(request: &Request, file: &InputFile) -> Result<Opened> {
         if file.reads_ahead()
+            && file.object.bytes > GLANCE_BYTES
             && !request.is_output()
             && Encoding::from_name(&file.object.path) == Encoding::Parquet
         {
