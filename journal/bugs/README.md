@@ -23,6 +23,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 - [An open job on a prepared graph of binary ids cannot be repeated](open-job-on-binary-ids-cannot-be-repeated.md)
 - [One small worker fails a job of pairs that the others can hold](one-small-worker-fails-a-job-that-the-others-can-hold.md)
 - [One lost reply from Azure fails `generate` and a call with a large table](one-lost-reply-fails-a-large-table-and-generate.md)
+- [A graph with one hub pauses at the loss of a nearly empty worker](one-hub-makes-any-loss-pause-the-job.md)
 - [Many small files are not in the budget](many-small-files-are-not-in-the-budget.md)
 - [Long URLs of one host take a worker past its memory limit](long-urls-of-one-host-pass-the-memory-limit.md)
 - [A long chain crawls under the advised memory](long-chain-crawls-under-the-advised-memory.md)
@@ -618,7 +619,6 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Hangs
 
-- [A graph with one hub pauses at the loss of a nearly empty worker](one-hub-makes-any-loss-pause-the-job.md)
 - [A frozen interpreter hung its job](a-frozen-interpreter-hung-its-job.md)
 - [The parts of a lost attempt filled the output's disk](lost-attempts-parts-fill-the-outputs-disk.md)
 - [Losses that came faster than a replay stopped the job](losses-that-outpace-a-replay-stop-the-job.md)

@@ -1,4 +1,4 @@
-"""The slow cases that first showed bugs which are fixed. Quicker tests guard those fixes in the suite."""
+"""The cases that first showed bugs which are now fixed."""
 
 import os
 import signal
@@ -6,8 +6,6 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-import numpy
-import pytest
 from cases import (
     add_workers,
     executors,
@@ -19,7 +17,6 @@ from cases import (
     start_cluster,
     submit,
     watch,
-    write_table,
 )
 from namespaces import Disk
 from namespaces import disk as disk
@@ -27,20 +24,6 @@ from open_bugs import BrokenPromise
 from sites import Process, Site, status
 from sites import site as site
 from support import wait_until
-
-pytestmark = pytest.mark.skipif("not config.getoption('runxfail')", reason="slow; pass --runxfail")
-
-
-def test_a_job_with_a_hub_goes_on_without_its_lightest_worker(site: Site) -> None:
-    targets, weights = numpy.arange(4_000_000) + 1, numpy.random.default_rng(1).random(4_000_000) + 0.1
-    write_table("star.parquet", src=0 * targets, dst=targets, weight=weights)
-    workers = start_cluster(site, "abcd", "--memory 450MiB")
-    submit("pagerank --input star.parquet --weighted --workers 4 --iterations 1000000 --repeatable")
-    before = reach(lambda it: is_running(it) and it["superstep"] >= 10)
-    kill(workers[min(before["workers"], key=lambda it: it["peak_memory_bytes"])["name"]])
-    seen = watch(lambda it: is_running(it) and it["attempt"] > before["attempt"], 40)
-    assert is_running(seen) or "memory" in seen["reason"], seen
-    promise_state("running", seen)
 
 
 def test_a_job_advances_although_losses_come_faster_than_it_replays(site: Site) -> None:

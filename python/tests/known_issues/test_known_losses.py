@@ -5,10 +5,12 @@ import re
 import time
 from typing import Any
 
+import numpy
 import pytest
 from cases import (
     add_workers,
     hold_before,
+    is_running,
     kill,
     log,
     output_bytes,
@@ -17,6 +19,7 @@ from cases import (
     start_cluster,
     submit,
     watch,
+    write_table,
 )
 from namespaces import Disk, Machine, Switch
 from namespaces import disk as disk
@@ -47,6 +50,19 @@ def test_a_search_from_each_source_is_replayed(site: Site, monkeypatch: pytest.M
     assert seen["supersteps_redone"]
     if not seen["supersteps_replayed"]:
         raise BrokenPromise(f"none of {seen['supersteps_redone']} supersteps was replayed")
+
+
+@fails_on_request("one-hub-makes-any-loss-pause-the-job")
+def test_a_job_with_a_hub_goes_on_without_its_lightest_worker(site: Site) -> None:
+    targets, weights = numpy.arange(4_000_000) + 1, numpy.random.default_rng(1).random(4_000_000) + 0.1
+    write_table("star.parquet", src=0 * targets, dst=targets, weight=weights)
+    workers = start_cluster(site, "abcd", "--memory 450MiB")
+    submit("pagerank --input star.parquet --weighted --workers 4 --iterations 1000000 --repeatable")
+    before = reach(lambda it: is_running(it) and it["superstep"] >= 10)
+    kill(workers[min(before["workers"], key=lambda it: it["peak_memory_bytes"])["name"]])
+    seen = watch(lambda it: is_running(it) and it["attempt"] > before["attempt"], 40)
+    assert is_running(seen) or "memory" in seen["reason"], seen
+    promise_state("running", seen)
 
 
 @fails_on_request("prepare-with-little-scratch-fails-after-a-loss")

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use lockstep_control::worker::ExecutorId;
 use lockstep_protocol::JobState::{Failed, Paused, Queued, Running};
-use lockstep_protocol::{Exchange, FailureReason, Footprint, JobSpec, Phase, Rank};
+use lockstep_protocol::{Exchange, FailureReason, Footprint, JobSpec, Phase};
 
 use crate::world::*;
 
@@ -73,26 +73,6 @@ fn a_job_that_has_been_beyond_superstep_0_is_not_failed_when_it_runs_out_of_memo
     world.complain(0, FailureReason::OutOfMemory(footprint(0, 15)));
     world.run(100 * SECOND);
     world.assert_job(Paused, 2, "the workers left have memory for");
-}
-
-#[test]
-fn light_survivors_take_a_light_share_however_much_the_owner_of_a_hub_needs() {
-    for (victim, state, attempt, reason) in
-        [(2, Running, 2, ""), (0, Paused, 1, "the workers left have memory for")]
-    {
-        let mut world = World::running(4, spec("out", 4));
-        world.executors.values_mut().for_each(|it| it.progress.own.footprint = Some(footprint(0, 1)));
-        world.executor(0).progress.own.footprint = Some(footprint(0, 6));
-        world.advance_to(5);
-        let before = world.plan().owners;
-        world.kill_worker(victim);
-        world.run(MOMENT);
-        world.assert_job(state, attempt, reason);
-        if state == Running {
-            let at_hub = |owners: &[Rank]| Vec::from_iter(owners.iter().map(|&it| it == Rank(0)));
-            assert_eq!(at_hub(&world.plan().owners), at_hub(&before));
-        }
-    }
 }
 
 #[test]

@@ -31,15 +31,6 @@ pub(crate) fn more_threads_bytes(worker: &WorkerInfo) -> u64 {
     (Footprint::threads_used(worker.memory_bytes, worker.threads) - 1) * Footprint::THREAD_BYTES
 }
 
-/// Returns the footprint with which a member was admitted, on one thread.
-pub(super) fn own_footprint(attempt: &LiveAttempt, rank: Rank) -> Option<Footprint> {
-    let own = attempt.progress(rank)?.own.footprint?;
-    Some(Footprint {
-        fixed_bytes: own.fixed_bytes.saturating_sub(more_threads_bytes(attempt.worker(rank))),
-        ..own
-    })
-}
-
 /// Returns the memory that a worker has for the job's footprint.
 pub(super) fn usable_bytes(worker: &WorkerInfo) -> u64 {
     worker.memory_bytes - more_threads_bytes(worker)

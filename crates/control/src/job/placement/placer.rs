@@ -152,34 +152,20 @@ impl<'a> Placer<'a> {
     ) -> Result<WorkerSet<'a>, Shortage> {
         let (start, old_ranks) =
             (self.record.started(), worker_set::old_ranks(self.record, self.attempt, self.context));
-        let assemble = |footprint_at: &dyn Fn(&WorkerInfo) -> Option<Footprint>, spares| {
-            let capacity = |worker: &WorkerInfo| {
-                let (memory_bytes, scratch_bytes) =
-                    (partitions::usable_bytes(worker), self.scratch_bytes_of(worker));
-                partitions::capacity_within(footprint_at(worker), memory_bytes, scratch_bytes)
-            };
-            worker_set::assemble(
-                (start, self.may_grow()),
-                (self.footprint, &capacity),
-                &old_ranks,
-                spares,
-                &is_eligible,
+        let capacity = |worker: &WorkerInfo| {
+            partitions::capacity_within(
+                self.footprint,
+                partitions::usable_bytes(worker),
+                self.scratch_bytes_of(worker),
             )
         };
-        assemble(&|_| self.footprint, self.context.free.clone()).or_else(|shortage| {
-            // The job's footprint is that of its neediest member, such as the owner of a hub. But survivors keep their own
-            // partitions if nobody joins them, so each needs room only for those and for the ones that were lost.
-            let lost = worker_set::footprint_of_vacant(&old_ranks, &is_eligible);
-            let Some(lost) = lost.filter(|_| !self.attempt.ran_out_of_memory()) else { return Err(shortage) };
-            let footprint_at = |worker: &WorkerInfo| {
-                let own = self
-                    .attempt
-                    .rank_of(worker.incarnation)
-                    .and_then(|it| partitions::own_footprint(self.attempt, it));
-                own.map(|own| own.max(lost)).or(self.footprint)
-            };
-            assemble(&footprint_at, Vec::new()).map_err(|_| shortage)
-        })
+        worker_set::assemble(
+            (start, self.may_grow()),
+            (self.footprint, &capacity),
+            &old_ranks,
+            self.context.free.clone(),
+            is_eligible,
+        )
     }
 
     /// Returns a worker's record for the next attempt.

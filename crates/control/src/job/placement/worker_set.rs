@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lockstep_protocol::{Footprint, PartitionId, Rank, WorkerInfo};
 
-use super::partitions::{self, Candidate, are_enough, own_footprint, usable_bytes};
+use super::partitions::{self, Candidate, are_enough, usable_bytes};
 use crate::job::attempt::LiveAttempt;
 use crate::job::context::Context;
 use crate::ledger::{Assignment, JobRecord, MemberRecord, Start};
@@ -64,15 +64,6 @@ pub(super) fn old_ranks<'a>(
         old_ranks[owner.index()].partitions.push(partition);
     }
     old_ranks
-}
-
-/// Returns a footprint that is enough for the partitions of all old ranks that are not kept, if each has reported its own.
-pub(super) fn footprint_of_vacant(
-    old_ranks: &[OldRank],
-    is_eligible: impl Fn(&WorkerInfo) -> bool,
-) -> Option<Footprint> {
-    let vacant = old_ranks.iter().filter(|old| !(old.is_kept && is_eligible(old.worker)));
-    vacant.map(|old| own_footprint(old.attempt, old.rank)).reduce(|a, b| Some(a?.max(b?)))?
 }
 
 /// The workers of an attempt, in the order of the new ranks.
