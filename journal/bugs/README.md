@@ -412,6 +412,7 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Starting over
 
+- [A step of a renumbering that memory has cut short is kept as finished](a-step-that-memory-cut-short-is-kept.md)
 - [A full bucket made the workers drop their fragments of the graph](a-full-bucket-drops-the-fragments.md)
 - [One lost worker made all survivors renumber the whole graph again](one-loss-renumbers-the-whole-graph-again.md)
 - [`cdlp --distinct` cut other partitions after a loss, and started over](distinct-cuts-other-partitions-and-starts-over.md)
@@ -768,6 +769,8 @@ Most were found in `2fdcd74` or `eff07101`. [What the fixes cost together](../co
 
 ## Other broken promises
 
+- [A restored job frees the parts that its original is writing](a-restored-job-frees-its-originals-parts.md)
+- [Taking one machine back stops a job on 100 machines for 47 s](a-joiner-stops-a-wide-job-for-47-seconds.md)
 - [Large jobs shared no memory within a machine](large-jobs-share-no-memory.md)
 - [A sorted road graph was shuffled whole](a-sorted-road-graph-is-shuffled-whole.md)
 - [One reply that ignores its range evicts a worker](one-ignored-range-evicts-a-worker.md)
