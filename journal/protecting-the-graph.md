@@ -5,7 +5,7 @@ That had taken 275 s with its shuffle, and the job was stopped after 164 s of re
 
 ## The designs
 
-Nothing below was run at full size. These are estimates from that run: 4.31 billion pages and 68.7 billion links on 800 workers, in 12,800 partitions of 23 MB, or 300 GB. The store takes 3.5 GB/s.
+These are estimates from that run: 4.31 billion pages and 68.7 billion links on 800 workers, in 12,800 partitions of 23 MB, or 300 GB. The store takes 3.5 GB/s.
 A machine has received 190 MB/s, but sent only 44 to 60 in that load. The job would have taken about 400 s. The checkpoints' code for 100 machines has 75 data and 25 parity fragments.
 
 | | A. Coded partitions | B. Coded numbering | C. Wait for the store | D. One copy on a peer |
@@ -106,7 +106,7 @@ That tester's 87 jobs under faults, of which 54 decoded partitions, all gave the
 
 ## What is left, in order
 
-1. **Run the hashed job on 100 machines** with the frozen one. Rank 0 logs the bytes and the seconds of the coding, which also show under `phases.build`. Those of decoding show under `phases.read_saved`.
+1. **Trace the leader's wait of 11 s** in [the run on 100 machines](less-for-each-worker.md#hashed-ids), whose frozen machine cost 19 s. Rank 0 logs the bytes and the seconds of the coding, which also show under `phases.build`. Those of decoding show under `phases.read_saved`.
 2. **Send in the background, and let the workers keep the fragments** (`protocol/src/kept.rs`, `checkpoint/src/{keeper,census}.rs`, `control/src/job/durability/{catalogue,protection}.rs`, `executor/src/save/write.rs`, `sim`).
    The executor would hand its partitions to its worker as a segment. That survives the loss of all executors and of a zone, and would replace `executor/src/fragments/`. The job would no longer wait for its slowest holder, but its first supersteps would be unprotected.
    A cheaper way to zones is to add them to `AttemptPlan`, and to use them in `holders.rs`.

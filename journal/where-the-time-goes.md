@@ -1,5 +1,7 @@
 # Where the time goes on 800 workers
 
+The newest table is on [the page of the later work on speed](less-for-each-worker.md#the-main-job-on-100-machines).
+
 ## The questions
 
 One host cannot answer these, since its links cost nothing and its machines are all equally fast.
