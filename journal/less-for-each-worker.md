@@ -72,7 +72,7 @@ They ranked 5.6 billion links without faults. The versions took three turns, and
 - **Protection costs 1.13, 1.18 and 1.02, against an aim of 1.08.** The first job without it also made a move, whose time is left out of its supersteps. No coding is spread into the barriers' idle time.
 - **The workers hold a fifth more memory.** That is probably the arenas, which are now used and count at both ends, and the pool. Both take only what the budget has to spare.
 - With three of the eight machines lost, an earlier build took 109 s against 124. The six survivors then had no memory to spare by the budget, although they held 1.75 GiB of 3. So neither version replayed, and the new one gave its arenas up. Arenas now come before the log, which was not timed after a loss.
-- Shortest paths among 900 million road junctions took 35 s without a fault. Their shuffle took 0.07 s, where it had taken 27.
+- Shortest paths among 893 million road junctions took 35 s in one verified run without a fault. Their shuffle took 0.07 s, where it had taken 27 on other hosts.
 
 On one idle host of 32 cores, in three turns, `bench/main-job --workers 16 --seed 7` took 4.31, 4.42 and 4.48 s against 5.12, 4.53 and 4.76.
 Nine programs of `bench/programs --separate --pin` computed for as long as before on three graphs, within the noise, but for `bfs` on the social graph, with 0.18 s against 0.15. They held up to 18% more memory. That was `0d48ba1a`.
@@ -94,8 +94,8 @@ It should judge the latest steps and not the whole stage, and act again, now tha
 
 ## Moves
 
-- **A move for shares costs what it is priced at, and it can pay.** On eight machines, busy loops made one three times as slow from the first supersteps on. Its move was priced at 13.1 s and took 13.5.
-  The supersteps took 69 s with that move. Without it they would have taken about 115, by the first three. So these moves stay, with their price. A recovery is cheaper since it has no stop and no slow giver.
+- **A move for shares costs what it is priced at, and it can pay.** One of eight machines was three times as slow, first for its host and then for busy loops that we added. Its move was priced at 13.1 s and took 13.5.
+  The supersteps took 69 s with that move. The first three had each lost 1.7 s, which suggests about 130 without it. So these moves stay, with their price. A recovery is cheaper since it has no stop and no slow giver.
 - **A move for joiners was priced far too low,** [which is fixed](bugs/a-joiner-stops-a-wide-job-for-47-seconds.md).
 - **On 32 machines, two were 1.6 to 2.0 times as slow in all supersteps of two jobs, and kept their shares.** Without them the last machine would have been busy for 74 and 69 s instead of 93 and 100. They had also been the slowest to build.
   Shares that follow the build would have cost about 4 s there. We did not build that, since on eight and on 100 machines the build foretold much less.
