@@ -8,3 +8,4 @@ A later attempt would have sent nothing to those homes. Missing links give other
 **Fix.** A member that has run short keeps nothing.
 
 **Test.** `a_step_whose_last_frame_found_no_room_is_not_kept` refuses the last request for memory in each of the six largest steps, and compares the next attempt's ids with those of an undisturbed one.
+**That test also passes without the fix,** even if the other members' frames are delayed. So the bug was never reproduced, and no test shows it yet.
